@@ -38,6 +38,7 @@ These eight, in order, explain why Stratum has its shape.
 | [retries.md](retries.md) | which repeats are retries, and where their ids are kept |
 | [record-ids.md](record-ids.md) | ids of 128 bits that last as long as their rows |
 | [ledger.md](ledger.md) | each row that is left out as a retry spends one stored copy |
+| [one-rule-for-retries.md](one-rule-for-retries.md) | ids give the evidence and rows the count, which replaced that ledger |
 | [id-window.md](id-window.md), [id-window-attack.md](id-window-attack.md) | stored rows answer old retries, so that most ids expire; what an independent test of that found |
 | [registrars.md](registrars.md), [retry-floods.md](retry-floods.md) | taking ids out of the leader; why retries fed themselves, and the limits that answer it |
 | [overload.md](overload.md) | keeping acks up when five times too much is offered |

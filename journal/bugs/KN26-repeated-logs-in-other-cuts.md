@@ -1,7 +1,7 @@
 # KN26: A block that repeats a log gets extra copies when it is retried in other cuts
 
-- **State:** partly fixed
-- **Test:** `selection::tests::by_rows::every_new_log_is_stored_and_no_retry_is`, `a_block_that_came_in_pieces_doubles_no_pair_that_it_repeats` and `a_block_that_came_in_pieces_then_lacks_no_log`; open: `known_issue_a_pair_that_is_stored_less_often_than_its_block_has_it_is_not_doubled`
+- **State:** fixed
+- **Test:** `decide::tests::by_rows::a_pair_that_is_stored_less_often_than_its_block_has_it_is_not_doubled` in `stratum-dedup`
 
 [The ledger's](../ledger.md) own measurement showed it, in 8 to 65 blocks of 200.
 
@@ -13,3 +13,5 @@ A block may also come in pieces, repeat a whole pair, and be cut within one of t
 
 **Tried and undone.** The ledger bounds what is left out, so I let every known pair count. Of 93,600 ways to send a block of up to seven logs of four kinds in pieces and then whole, 11,952 then ended with a double, in place of 26,940. None lacked a log.
 But `a_recovery_keeps_as_many_equal_lines_as_either_block_has` failed. A recovery goes by which row lies at which place under a pair, and a commit that guesses the place misleads it.
+
+**Outcome.** [One rule for retries](../one-rule-for-retries.md) ended it. A pair is only evidence, so it no longer matters which occurrence is stored. Rows give the count. The recovery's test passes, once a row that its commit left out has spent its copy there too.

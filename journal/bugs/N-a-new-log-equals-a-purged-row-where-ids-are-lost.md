@@ -1,7 +1,7 @@
 # N: A new log that equals a purged row is left out
 
-- **State:** proved impossible
-- **Test:** `selection::tests::by_rows::a_tombstone_stops_an_equal_log_unless_its_neighbours_show_that_it_is_new` in `stratum-dedup`; open: `known_issue_a_new_log_that_equals_a_purged_one_is_rejected`
+- **State:** undecidable
+- **Test:** `decide::tests::undecidable::a_new_log_that_equals_a_purged_one_is_rejected` in `stratum-dedup`
 
 Found by seed 12 of `simulation::seeds::no_recovery_undoes_a_purge`, while [lasting pairs](../lasting-pairs.md) were built: `acknowledged event 557, not stored`. Ids had been lost, and the reply counted the log as left out.
 
@@ -13,3 +13,5 @@ It is stored if it has a uid, another key, or new neighbours in a block with an 
 
 **The oracle was not widened.** It accepts a counted loss only if a data file still has the row (`has_line_like`). Its list of purges also has those that were never committed, so to look there would excuse too much.
 Seed 12 passes since other changes moved its story. Another seed may show the case again.
+
+**Outcome.** [The manual](../../docs/deduplication.md#what-cannot-be-decided) gives both histories, and the test asserts the reading that is taken. Under [the new rule](../one-rule-for-retries.md), new neighbours no longer let such a log in.

@@ -1,7 +1,7 @@
 # N: An uncertain late retry of logs whose ids 0.2 has deleted is doubled
 
-- **State:** proved impossible
-- **Test:** `selection::tests::by_rows::where_an_earlier_release_dropped_the_pairs_only_a_certain_match_is_left_out` and `doubt_doubles_only_logs_whose_pairs_that_release_dropped`; open: `known_issue_an_uncertain_piece_whose_pairs_release_0_2_deleted_is_doubled`
+- **State:** undecidable
+- **Test:** `decide::tests::undecidable::an_uncertain_piece_whose_pairs_release_0_2_deleted_is_stored` in `stratum-dedup`
 - **Caused by a fix:** KN3
 
 ## How it showed
@@ -17,3 +17,5 @@ One among too many rows to read and cache is still stored. No later try would ge
 ## Its extent
 It takes a log without a uid whose pairs 0.2 deleted before the upgrade. The second test shows that a log which is stored later, with as old a time, is judged by its ids.
 A purged log [does not return](TH1-a-cut-retry-of-older-logs-undoes-a-purge.md). The changelog and the manual state the rule, and it ends as those rows expire.
+
+**Outcome.** [The manual](../../docs/deduplication.md#what-cannot-be-decided) gives both histories, and the test asserts the reading that is taken.

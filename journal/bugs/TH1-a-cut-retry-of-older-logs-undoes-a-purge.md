@@ -1,7 +1,7 @@
 # TH1: A cut retry of logs that 0.2 stored brings purged ones back
 
-- **State:** partly fixed. What is left is the limits below
-- **Test:** `selection::tests::by_rows::no_piece_of_a_retry_undoes_a_purge_whichever_ids_are_gone` in `stratum-dedup`, and `removal::purges::nor_does_a_retry_in_very_small_pieces`; open: `known_issue_a_purged_log_returns_among_new_neighbours`
+- **State:** fixed, but for its cost
+- **Test:** `decide::tests::by_rows::a_purged_log_stays_purged_among_new_neighbours` in `stratum-dedup`, and `tests::purges::a_purged_log_that_had_no_identity_does_not_return` in `stratum-ingest`
 - **Caused by a fix:** the fix for late retries
 
 ## How it showed
@@ -29,3 +29,5 @@ A block without an identity, or of one log, costs a call to the leader if it is 
 - Another node hears of a purge within half a second. Under a leader of 0.2 it does not, and small pieces return as they did.
 - The inputs that cannot tell a sender of a rejection still leave out only what is certain.
 - A piece that shares one log with what was stored, and has an identity by its new logs, returns that log.
+
+**Outcome.** [One rule for retries](../one-rule-for-retries.md) ended the limits above. Every record that equals a tombstone is left out, on every input and among any neighbours. The cost has grown: every log without a uid from before the newest purged one costs its batch a call to the leader.

@@ -1,7 +1,7 @@
 # TI1: Under a rule, a retry with another level is judged by the wrong rule
 
-- **State:** partly fixed: not for lines that release 0.2 stored, nor for its other logs without a time once the catalog has been recovered
-- **Test:** `removal::rules::a_retry_with_another_level_is_judged_by_its_stored_row`, and the model `dropped_rows::tests::an_acknowledged_log_is_live_exactly_once_or_purged` in `stratum-dedup`; open: `known_issue_a_receipt_of_release_0_2_does_not_tell_its_level`
+- **State:** fixed
+- **Test:** `decide::tests::dropped::a_receipt_that_does_not_tell_its_level_has_a_retry_rejected_under_any_floor` in `stratum-dedup`
 - **Caused by a fix:** ID2, for the double
 
 Found by independent testing, under the rule `level:debug=20s`. Logs with uids that were stored as INFO and resent as DEBUG were doubled. Those stored as DEBUG, dropped, and resent as INFO were acknowledged and not stored, on 0.2 too.
@@ -42,3 +42,5 @@ The likely cause is that same receipt, whose time lies above the floor. Independ
 A log without a name is taken to have the level that it had, though another release's parser may find another in its text.
 
 **On real nodes.** The outside scripts of TI1, TI3, TN1, TN2, TN3, TN5 and TP2 hold. So did four racing resends through two nodes, of logs that 0.2 and this release had stored, after each of two drops.
+
+**Outcome.** [One rule for retries](../one-rule-for-retries.md) ended the rest. Under any floor, a receipt that does not describe its row has the retry rejected and counted, whatever its time.

@@ -1,7 +1,7 @@
 # TI5: A whole block whose ids 0.2 has deleted is doubled if it has a key
 
-- **State:** fixed as it was found. The rest is proved impossible
-- **Test:** `selection::tests::by_rows::a_long_run_of_coarse_times_is_certain_under_its_key` and `so_is_one_among_the_rows_of_another_resource`; the rest: `known_issue_a_block_among_the_rows_of_another_of_its_key_is_not`
+- **State:** undecidable
+- **Test:** `decide::tests::undecidable::a_block_that_release_0_2_stored_among_the_rows_of_another_of_its_key_is_stored` in `stratum-dedup`
 - **Caused by a fix:** KN3
 
 Found by independent testing. Release 0.2 stores a request with a key and two blocks of 50 logs with times in milliseconds, and deletes their ids. After the upgrade each block comes alone under that key, and is stored again.
@@ -15,3 +15,5 @@ The tests were not run against the old code. The outside script failed before an
 
 **What is left** is two blocks of one resource and key whose times take turns. Take one request with the blocks `a c` and `b d`, and another with the one block `a b c d`. They leave the same rows, and 0.2 has deleted the ids that differ.
 Under that key, `a c` is then a retry of the first, and new beside the second. So doubt keeps the record.
+
+**Outcome.** [The manual](../../docs/deduplication.md#what-cannot-be-decided) gives both histories, and the test asserts the reading that is taken.

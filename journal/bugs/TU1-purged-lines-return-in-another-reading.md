@@ -1,7 +1,7 @@
 # TU1: Under a rule, purged lines return if they come again in another reading
 
-- **State:** fixed, but for lines whose ids a purge does not keep
-- **Test:** `tests::dropped_rows::a_purged_line_stays_purged_however_it_is_read` in `stratum-ingest`; open: `known_issue_a_purged_line_without_a_uid_returns_in_another_reading`
+- **State:** fixed
+- **Test:** `tests::dropped_rows::a_purged_line_without_a_uid_stays_purged_in_another_reading` in `stratum-ingest`
 - **Caused by a fix:** TI1
 
 Found by independent testing. Lines went to `/v1/lines`, half were purged, and a rule passed their service or level. The same names came again under another service, or with another level and body. All the purged ones were back.
@@ -16,3 +16,5 @@ To spare every line that has a tombstone at its time was turned down: lines with
 **What is left.** A purge keeps no id of a row that has no uid or came under a key, and release 0.2 kept none. Such a line still returns in another reading. For a line without a uid no fix exists, since its row does not have its name. Two lines have one time, service and level, and both come again with other bodies. Whichever was purged, the store has the same receipts, and a tombstone that matches neither.
 
 The outside script failed before and holds now. The new test was not run against the old code.
+
+**Outcome.** [One rule for retries](../one-rule-for-retries.md) ended the rest. A dropped line is not stored again if any tombstone of its service lies at its stored time, or if it comes under another service. That was turned down above as a loss, but the line is now rejected and counted, not acknowledged.

@@ -1,7 +1,7 @@
 # TU3: Under a rule, purged logs with neither a uid nor a time return if 0.2 stored them, or in another order
 
-- **State:** partly fixed
-- **Test:** `purged_logs_that_release_0_2_stamped_stay_purged_under_a_rule` and `so_they_do_beside_a_log_with_a_time` in `stratum-dedup`, and `purged_logs_without_a_time_stay_purged_in_any_order` in `stratum-ingest`; open: `known_issue_release_0_2_hides_a_stamp_between_stated_times`
+- **State:** fixed
+- **Test:** `decide::tests::dropped::a_log_that_only_a_shared_receipt_knows_is_never_stored_again` in `stratum-dedup`, and `purged_logs_without_a_time_stay_purged_in_any_order` in `stratum-ingest`
 - **Caused by a fix:** ID2
 
 Found by independent testing. Release 0.2 stored a block of DEBUG logs without times, and ten were purged after the upgrade. Once a rule had passed them, the unchanged request brought all ten back. Of a block that this release had stored, a retry in another order brought back one.
@@ -18,3 +18,5 @@ A third cause brought purged logs back in an outside fuzzer, and took longest to
 And a request is given 4 million hashes, so some return from a shuffled block of 8,000 logs of which over 500 are purged. A refusal would lose its other logs, since no later try gets further.
 
 The outside script failed before and holds now, as does the fuzzer under a leader of 0.2. Where a recovery follows what 0.2 stored, the fuzzer still brings a few back ([TI1](TI1-a-retry-with-another-level.md)). The test beside a log with a time failed as a known issue; that of the order was not run against the old code.
+
+**Outcome.** [One rule for retries](../one-rule-for-retries.md) ended the rest. No stamp is guessed. An older receipt never lets a log be stored again, and a new one has the exact time.

@@ -1,7 +1,7 @@
 # TU4: Once 0.2 has led, a second resend of dropped logs is acknowledged and not stored
 
-- **State:** partly fixed: the [known issues](../../docs/known-issues.md) have what is left
-- **Test:** `a_second_resend_stores_what_was_dropped_though_release_0_2_has_led` and `so_it_does_beside_a_log_with_a_time` in `stratum-dedup`, and the model `dropped_rows::tests::an_acknowledged_log_is_live_exactly_once_or_purged`, in which release 0.2 now leads at random
+- **State:** fixed
+- **Test:** `decide::tests::dropped::a_log_that_only_a_shared_receipt_knows_is_never_stored_again` in `stratum-dedup`
 
 Found by independent testing. It is what was left of [TI3](TI3-a-resend-moves-a-shared-receipt.md). Before `stratum upgrade`, a resend stored the dropped DEBUG logs of a request again, and then 0.2 led for 25 s. After the INFO logs were dropped too, another resend got a plain 200 and stored none.
 
@@ -20,3 +20,5 @@ A log without a mark, under a receipt that has been revised, counts as the oldes
 
 **Cost.** A cut retry of logs without a time, or a resend under a rule, stores up to three ids for each such log, and no longer only for those that it stores again. A retry of those that 0.2 stored asks twice.
 If 0.2 itself revised a receipt, as when it first rejected some records of a request, a third try can double that request's logs without a time. That was read from the code, and not seen.
+
+**Outcome.** [One rule for retries](../one-rule-for-retries.md) ended the rest. Marks for stamped logs are gone, and a log that only a shared receipt knows is never stored again. A node of 0.2 no longer leads.

@@ -1,7 +1,7 @@
 # UC2: A piece that was retried before its block was dropped and resent doubles logs without a time
 
-- **State:** tried and failed
-- **Test:** `known_issue_a_piece_that_outlasts_its_rows_misses_their_resend` in `stratum-dedup`
+- **State:** fixed
+- **Test:** `decide::tests::dropped::a_piece_that_outlasts_its_rows_knows_their_resend` in `stratum-dedup`
 - **Caused by a fix:** [TU2](TU2-a-piece-takes-an-older-blocks-stamps.md)
 
 Found by independent testing. In the block `01A2B` the letters had uids, and nothing had a time. The piece `01A` was retried 14 s after it. The store's retention then passed the block, but not that retry. A resend stored the block again, and another retry of the piece doubled `0`. Of 810 such histories, 4 double only since that fix, and 60 did before it too.
@@ -14,3 +14,5 @@ Found by independent testing. In the block `01A2B` the letters had uids, and not
 - The pair with `A` was allowed to date its whole run there, as it does in a new piece. The test still failed.
 
 So the double stays.
+
+**Outcome.** [One rule for retries](../one-rule-for-retries.md) ended it. No shared receipt dates a stamped log. Its own ids hold its row's time and expire with it, so the piece goes by the ties that the resend wrote.

@@ -96,6 +96,7 @@ async fn flush(catalog: Catalog, store: Store, due: Nanos, records: i64) -> Resu
             ids: ids.clone(),
             kept_rows: Vec::new(),
             equal_rows: Vec::new(),
+            dropped_rows: Vec::new(),
         };
         let lineage = Lineage {
             ids: stratum_wire::encode(&FileIds::of(&[], &selection, None)).into(),

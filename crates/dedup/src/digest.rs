@@ -27,8 +27,9 @@ pub(crate) enum Tag {
     Request = 10,
     HalfPair = 11,
     Place = 15,
-    Count = 16,
+    // 16 is taken by ids that counted copies.
     Mark = 17,
+    Tie = 18,
     Line = 20,
     Key = 30,
 }

@@ -1,32 +1,26 @@
-//! Which stored rows equal those of a request, for the times at which its ids may be gone.
+//! Compares the rows of a request with stored ones, to answer a [`Search`](crate::Search).
 //!
-//! 1. [`Identity::rows_to_find`] tells which of its rows lie within the [`IdHorizon`]. It adds the logs that
-//!    a block has more often than its stored ids account for, whatever their age, and the records that may be
-//!    stored under another service. Those are only counted.
-//! 2. The caller reads the stored rows of their services and times. It turns those, and the request's
-//!    own, back into records as they were sent, and takes the [`Fingerprint`] of each.
-//! 3. [`EqualRows`] counts the stored ones, and notes in the identity which of its rows have equals.
-//! 4. For neighbours whose equals came in one block, the caller reads the times of that block's other
-//!    rows (`gaps`). If it has none between, they were neighbours there too.
-//!
-//! Whether that makes them a retry is judged by `selection::by_rows`.
+//! 1. The caller reads the stored rows and the tombstones of the probes' services and times. It turns those, and the
+//!    request's own, back into records as they were sent, and takes the [`Fingerprint`] of each.
+//! 2. [`EqualRows`] counts the stored ones, and notes them in the request's [`Findings`].
+//! 3. For neighbours whose ids are gone and whose equals came in one block, the caller reads the times of that block's
+//!    other rows (`gaps`). If it has none between, they were neighbours there too.
 //!
 //! Invariant: records with equal ids have equal fingerprints, whatever a parser has added to their rows.
 //! Both are made by `digest`. `stratum-ingest`'s `equal_ids_give_equal_rows` holds that through files.
 
 mod gaps;
 
-use ahash::AHashSet;
+use ahash::{AHashMap, AHashSet};
 use itertools::Itertools;
-use stratum_model::{Delivery, Log, Nanos, Origin, Signal, Span, Tenant, Version};
+use stratum_model::{Delivery, Log, Origin, Signal, Span, Tenant};
 
 pub use self::gaps::{BlockTimes, Gap};
 use crate::{
-    IdHorizon, IdKind, Identity, Ids, Known, Part, Shape,
+    Depth, Findings, Identity, Probe,
     digest::{Hasher, Tag},
-    ledger::Ledger,
-    purged_logs::PurgedLog,
-    record_ids::{OriginHashes, UID_KEY, value_of},
+    findings::Found,
+    record_ids::{OriginHashes, Side, UID_KEY, value_of},
 };
 
 /// What is compared of a row.
@@ -42,6 +36,8 @@ pub struct Fingerprint {
     is_time_observed: bool,
     /// Only under a key, for [`BlockTimes::block_of`]. No tombstone keeps it.
     pub(crate) resource: u32,
+    /// See [`Identity::links`]. No tombstone keeps it.
+    link: Option<u32>,
 }
 
 impl Fingerprint {
@@ -54,6 +50,12 @@ impl Fingerprint {
             is_time_observed,
             ..self
         }
+    }
+
+    /// For a stored row that has this `link`.
+    #[must_use]
+    pub fn with_link(self, link: Option<u32>) -> Self {
+        Self { link, ..self }
     }
 
     /// As a tombstone keeps it.
@@ -73,6 +75,7 @@ impl Fingerprint {
             hash: u128::from_le_bytes(hash),
             is_name: flags & 1 != 0,
             resource: 0,
+            link: None,
             is_time_observed: flags & 4 != 0,
             block: (flags & 2 != 0).then_some(u32::from_le_bytes([a, b, c, d])),
         }
@@ -128,54 +131,83 @@ impl Fingerprinter {
             block,
             is_time_observed: false,
             resource: 0,
+            link: None,
         }
     }
 }
 
-/// A late row of a request, of which equal ones are stored.
+/// The fingerprints by which a row of a request is sought.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct EqualRow {
-    pub row: u32,
-    /// Enough of its fingerprint to tell the rows of one request apart.
-    pub hash: u64,
-    /// As in [`Fingerprint`].
-    pub is_name: bool,
-    /// How many.
-    pub stored: u32,
-    /// That of one of them, as [`BlockTimes::block_of`] has it, and this row's own if any has that.
-    stored_block: Option<u32>,
-    /// Whether an equal row came in the very block that this one is in.
-    pub is_of_same_block: bool,
-    /// Whether the request has all that the stored block has between the times of the last equal row and this one.
-    /// `None` if that is unknown.
-    pub follows_last: Option<bool>,
-    /// Of the first row of a block: whether that block has just the logs which the stored one has within its
-    /// times, in whatever order.
-    pub fills_its_times: bool,
-    /// Whether its lasting ids may be gone too.
-    pub may_lack_any_id: bool,
-    /// Whether any of them is a tombstone.
-    pub is_purged: bool,
+pub struct Sought {
+    row: u32,
+    own: Fingerprint,
+    /// With the request's key for its only delivery.
+    by_key: u128,
+    /// With none. The rows of release 0.1 do not show their key.
+    bare: u128,
+    /// What its tombstone would have for its content, whatever its delivery. `None` under a key.
+    content: Option<u64>,
 }
 
-/// The stored rows that equal any of some wanted ones. It holds nothing of the others.
+impl Sought {
+    /// For a row with that `delivery`, of a request with that `key`. `fingerprint` gives it under any delivery.
+    pub fn new(
+        row: u32,
+        delivery: Option<Delivery>,
+        key: Option<Delivery>,
+        content: impl FnOnce() -> u64,
+        mut fingerprint: impl FnMut(Option<Delivery>) -> Fingerprint,
+    ) -> Self {
+        let own = fingerprint(delivery);
+        let bare = match delivery {
+            None | Some(Delivery::Block(_)) => own.hash,
+            Some(_) => fingerprint(None).hash,
+        };
+        let by_key = match key {
+            None => bare,
+            _ if key == delivery => own.hash,
+            _ => fingerprint(key).hash,
+        };
+        let content = key.is_none().then(content);
+        Self {
+            row,
+            own,
+            by_key,
+            bare,
+            content,
+        }
+    }
+
+    /// One of its hashes, and the same as if its time had been stated. Rows of format 4 do not say that theirs was observed.
+    fn both(&self, hash: u128) -> [u128; 2] {
+        [hash, hash ^ u128::from(self.own.is_time_observed)]
+    }
+}
+
+/// The stored rows that equal any of some sought ones. It holds nothing of the others.
 pub struct EqualRows {
     /// In order.
     wanted: Vec<u128>,
     found: Vec<Fingerprint>,
     is_sorted: bool,
-    purged: AHashSet<u128>,
+    /// How many of those are tombstones.
+    purged: AHashMap<u128, u32>,
+    purged_contents: AHashSet<u64>,
 }
 
 impl EqualRows {
     /// With none found yet.
-    pub fn of(wanted: impl Iterator<Item = Fingerprint>) -> Self {
-        let wanted = wanted.flat_map(|it| [it.hash, it.with_time_observed(false).hash]);
+    pub fn of<'a>(sought: impl IntoIterator<Item = &'a Sought>) -> Self {
+        let hashes = |it: &Sought| [it.own.hash, it.by_key, it.bare].map(|hash| it.both(hash));
+        let wanted = sought
+            .into_iter()
+            .flat_map(|it| hashes(it).into_iter().dedup().flatten().dedup());
         Self {
-            wanted: wanted.dedup().sorted_unstable().collect(),
+            wanted: wanted.sorted_unstable().collect(),
             found: Vec::new(),
             is_sorted: true,
-            purged: AHashSet::new(),
+            purged: AHashMap::new(),
+            purged_contents: AHashSet::new(),
         }
     }
 
@@ -187,274 +219,121 @@ impl EqualRows {
         }
     }
 
-    /// The same, for a row of which only a tombstone may be left.
-    pub fn add_purged(&mut self, stored: Fingerprint) {
+    /// The same, for a tombstone at a sought time. Until its purge has ended, its row may be added too.
+    pub fn add_purged(&mut self, stored: Fingerprint, content: u64) {
+        self.purged_contents.insert(content);
         self.add(stored);
         if self.wanted.binary_search(&stored.hash).is_ok() {
-            self.purged.insert(stored.hash);
+            *self.purged.entry(stored.hash).or_default() += 1;
+        }
+    }
+
+    /// Answers some `probes` of a request. Those that are not among the `sought` have no stored row of their service
+    /// and time.
+    pub fn note_in(
+        &mut self,
+        findings: &mut Findings,
+        request: &Identity,
+        probes: &[Probe],
+        sought: &[Sought],
+    ) {
+        if !std::mem::replace(&mut self.is_sorted, true) {
+            self.found.sort_unstable_by_key(|it| (it.hash, it.block));
+        }
+        findings.rows.resize(request.rows.len(), Found::default());
+        findings.has_gaps = false;
+        for &Probe { row, depth, .. } in probes.iter().filter(|it| it.depth != Depth::AnyTombstone)
+        {
+            findings.rows[row as usize] = Found {
+                depth,
+                ..Found::default()
+            };
+        }
+        for sought in sought {
+            let found = &mut findings.rows[sought.row as usize];
+            *found = self.found_of(request, sought, found.depth);
+        }
+    }
+
+    fn found_of(&self, request: &Identity, sought: &Sought, depth: Depth) -> Found {
+        let (at, own) = (sought.row as usize, sought.own);
+        let row = &request.rows[at];
+        // A uid with a stated time is not the uid without one, so only a log that states none may match either.
+        let hashes = sought
+            .both(own.hash)
+            .into_iter()
+            .take(1 + usize::from(!(row.names_itself && row.is_findable)));
+        let mut copies = hashes
+            .map(|it| self.copies_of(it))
+            .find(|it| !it.is_empty())
+            .unwrap_or_default();
+        if copies.is_empty() && request.has_idempotency_key && request.is_timed_log(at) {
+            let keyless = sought
+                .both(sought.bare)
+                .map(|it| self.copies_of(it))
+                .into_iter();
+            let mut keyless = keyless.map(|it| &it[..it.partition_point(|it| it.block.is_none())]);
+            copies = keyless
+                .find(|it| {
+                    it.first()
+                        .is_some_and(|it| !self.purged.contains_key(&it.hash))
+                })
+                .unwrap_or_default();
+        }
+        let is_own = |_: &u32| {
+            copies
+                .binary_search_by_key(&own.block, |it| it.block)
+                .is_ok()
+        };
+        let (own_block, key) = (own.block.filter(is_own), request.delivery_of_key());
+        let mut links = [[false; 2]; 2];
+        for side in Side::BOTH {
+            for neighbour in request.neighbours(at, side) {
+                links[side as usize][usize::from(neighbour.row.is_some())] = copies
+                    .iter()
+                    .any(|it| it.link.is_some_and(|link| neighbour.is_in(link, side)));
+            }
+        }
+        let as_purged = [own.hash, sought.by_key].map(|it| sought.both(it));
+        let tombstones = copies
+            .first()
+            .and_then(|it| self.purged.get(&it.hash))
+            .copied()
+            .unwrap_or(0);
+        let rows = copies.len() as u32 - tombstones;
+        Found {
+            depth,
+            // No equal log is stored after a purge, but a further occurrence of a name is.
+            copies: if own.is_name {
+                rows + tombstones
+            } else {
+                rows.max(tombstones)
+            },
+            hash: own.hash as u64,
+            is_name: own.is_name,
+            is_purged: as_purged
+                .as_flattened()
+                .iter()
+                .any(|it| self.purged.contains_key(it))
+                || sought
+                    .content
+                    .is_some_and(|it| self.purged_contents.contains(&it)),
+            is_of_same_block: own_block.is_some(),
+            links,
+            lacks_link: copies.iter().any(|it| it.link.is_none()),
+            stored_block: (copies.last()).and_then(|last| {
+                own_block
+                    .or(last.block)
+                    .or_else(|| BlockTimes::block_of(key?, own.resource))
+            }),
+            follows_last: None,
+            fills_its_times: false,
         }
     }
 
     /// In the order of their blocks.
-    fn copies_of(&self, row: Fingerprint) -> &[Fingerprint] {
-        let rest = &self.found[self.found.partition_point(|it| it.hash < row.hash)..];
-        &rest[..rest.partition_point(|it| it.hash == row.hash)]
-    }
-
-    /// Tells a `request` what was found of some of its `own` rows. They come in order, and after those of any
-    /// earlier call.
-    pub fn note_in(
-        &mut self,
-        request: &mut Identity,
-        own: &[(u32, Fingerprint)],
-        horizon: IdHorizon,
-    ) {
-        self.sort();
-        let late = request.late_rows(horizon);
-        let key = request.key_hash.map(Delivery::Key);
-        for &(row, own) in own {
-            let may_lack_any_id = request.rows[row as usize].time < request.lost_before(horizon);
-            let mut copies = self.copies_of(own);
-            // Rows of format 4 do not say that their time was observed. Their ids last, unless they are lost.
-            if copies.is_empty() && (may_lack_any_id || request.has_timeless_former_id(row)) {
-                copies = self.copies_of(own.with_time_observed(false));
-            }
-            let (Some(last), stored) = (copies.last(), copies.len() as u32) else {
-                continue;
-            };
-            request.counted_rows.push((row, stored));
-            if late.binary_search(&row).is_err() {
-                continue;
-            }
-            let is_own = |_: &u32| {
-                copies
-                    .binary_search_by_key(&own.block, |it| it.block)
-                    .is_ok()
-            };
-            let own_block = own.block.filter(is_own);
-            request.equal_rows.push(EqualRow {
-                row,
-                hash: last.hash as u64,
-                is_name: own.is_name,
-                stored,
-                stored_block: own_block
-                    .or(last.block)
-                    .or_else(|| BlockTimes::block_of(key?, own.resource)),
-                is_of_same_block: own_block.is_some(),
-                follows_last: None,
-                fills_its_times: false,
-                may_lack_any_id,
-                is_purged: self.purged.contains(&last.hash),
-            });
-        }
-        request.equal_rows.shrink_to_fit();
-        let twins = request.twins.chunk_by(|a, b| a.0 == b.0);
-        let counts = twins.map(|it| (it[0].0, self.copies_in_pieces(request, it, own)));
-        let counts = counts.filter(|it| it.1 > 0).collect_vec();
-        request.copies_in_pieces.extend(counts);
-    }
-
-    /// The same for [`Identity::logs_that_may_be_purged`], once their tombstones and nothing else have been added.
-    pub fn note_purged_in(&mut self, request: &mut Identity, own: &[(u32, Fingerprint)]) {
-        for &(row, own) in own {
-            if let tombstones @ 1.. = self.count(own) {
-                let hash = own.hash as u64;
-                (request.purged_logs).push(PurgedLog {
-                    row,
-                    hash,
-                    tombstones,
-                });
-            }
-        }
-    }
-
-    /// How many equal a `row`, even if they do not say that their time was observed.
-    pub fn count(&mut self, row: Fingerprint) -> u32 {
-        self.sort();
-        let copies = [row, row.with_time_observed(false)].map(|it| self.copies_of(it).len());
-        copies[0].max(copies[1]) as u32
-    }
-
-    fn sort(&mut self) {
-        if !std::mem::replace(&mut self.is_sorted, true) {
-            self.found.sort_unstable_by_key(|it| (it.hash, it.block));
-        }
-    }
-
-    /// An equal log that came apart from all the others may be another event, so it is not counted.
-    fn copies_in_pieces(
-        &self,
-        request: &Identity,
-        twins: &[(u32, u32)],
-        own: &[(u32, Fingerprint)],
-    ) -> u32 {
-        let of_row = |row| Some(own[own.binary_search_by_key(&row, |it| it.0).ok()?].1);
-        let Some(log) = of_row(twins[0].0) else {
-            return 0;
-        };
-        let block = request.block_of(twins[0].0 as usize);
-        let neighbours = twins
-            .iter()
-            .flat_map(|it| [it.1.saturating_sub(1), it.1 + 1]);
-        let neighbours = neighbours.filter(|&row| request.block_of(row as usize) == block);
-        let neighbours = neighbours
-            .filter_map(of_row)
-            .filter(|it| it.hash != log.hash)
-            .unique();
-        let theirs = AHashSet::from_iter(
-            neighbours
-                .flat_map(|it| self.copies_of(it))
-                .map(|it| it.block),
-        );
-        let by_block = self.copies_of(log).chunk_by(|a, b| a.block == b.block);
-        let beside = by_block.clone().filter(|it| theirs.contains(&it[0].block));
-        by_block
-            .map(<[_]>::len)
-            .fold(beside.flatten().count(), Ord::max) as u32
-    }
-}
-
-impl Identity {
-    /// Must come before its ids are asked about again. A recovery may have given those rows up since.
-    pub fn forget_equal_rows(&mut self) {
-        (self.equal_rows, self.counted_rows, self.copies_in_pieces) = Default::default();
-        self.purged_logs = Vec::new();
-    }
-
-    /// Must follow each answer about its ids, which has these `stored` ones.
-    pub fn heed_forgotten_rows(&mut self, stored: &Ids) {
-        let blocks = self
-            .parts
-            .iter()
-            .filter(|it| it.is_block())
-            .map(|it| (it.kind, it.id));
-        let ids = blocks.chain(self.request.map(|id| (IdKind::Request, id)));
-        let times = ids.filter_map(|(kind, id)| stored[kind].get(id)?.1?.forgotten_before());
-        self.forgotten_before = times.max().unwrap_or(Nanos::MIN);
-    }
-
-    /// Rows before this time may have lost any of their ids.
-    fn lost_before(&self, horizon: IdHorizon) -> Nanos {
-        horizon.lost.before.max(self.forgotten_before)
-    }
-
-    /// The rows for which the `known` ids do not suffice, in order.
-    pub fn rows_to_find(&self, known: &Known) -> Vec<u32> {
-        let mut rows = self.rows_to_locate(&known.stored);
-        if known.receipt(self).is_none() {
-            rows.extend(self.late_rows(known.horizon));
-            rows.extend(self.twins_to_count(&known.stored));
-            rows.extend(self.repeats_to_count(&known.stored));
-        }
-        rows.sort_unstable();
-        rows.dedup();
-        rows
-    }
-
-    /// How many stored rows have been found to equal this one.
-    pub(crate) fn stored_copies(&self, row: usize) -> u32 {
-        let place = self
-            .counted_rows
-            .binary_search_by_key(&row, |it| it.0 as usize);
-        place.map_or(0, |at| self.counted_rows[at].1)
-    }
-
-    /// The records that are `stored`, but perhaps under another service.
-    fn rows_to_locate(&self, stored: &Ids) -> Vec<u32> {
-        if stored.is_empty() {
-            return Vec::new();
-        }
-        let named = self.parts.iter().filter(|part| {
-            let row = &self.rows[part.range().start];
-            part.shape == Shape::Named && row.may_change_service && !row.is_stamped
-        });
-        let named = named.filter(|part| stored[part.kind].contains(part.id));
-        (named.map(|part| part.rows.start))
-            .chain(self.rows_under_former_ids(stored))
-            .collect()
-    }
-
-    /// The first row of each log that lies under a `stored` pair, and that its block has more often than ids show.
-    /// Also the neighbours of its copies.
-    fn twins_to_count(&self, stored: &Ids) -> Vec<u32> {
-        if self.twins.is_empty() || stored.is_empty() {
-            return Vec::new();
-        }
-        let is_stored = |part: &&Part| stored[part.kind].contains(part.id);
-        let pairs = self.parts.iter().filter(|it| it.shape == Shape::Pair);
-        let pairs = Vec::from_iter(pairs.filter(is_stored).map(Part::range));
-        let mut ledger = Ledger::new(self.rows.len(), &self.twins);
-        ledger.show_pairs(&pairs, |row| self.rows[row].names_itself);
-        let whole = self.blocks().filter(is_stored);
-        let whole = AHashSet::from_iter(whole.map(|it| self.block_of(it.range().start)));
-        let is_in_doubt = |twins: &&[(u32, u32)]| {
-            let first = twins[0].0 as usize;
-            (1..twins.len() as u32).contains(&ledger.copies(first))
-                && !self.rows[first].is_stamped
-                && !whole.contains(&self.block_of(first))
-        };
-        let of_logs = self.twins.chunk_by(|a, b| a.0 == b.0);
-        let rows = of_logs.filter(is_in_doubt).flatten();
-        let rows = rows.flat_map(|&(first, row)| [first, row.saturating_sub(1), row + 1]);
-        rows.filter(|&row| self.rows.get(row as usize).is_some_and(|it| !it.is_stamped))
-            .collect()
-    }
-
-    /// The first row of each record that several blocks under a key have, if any part of them is `stored`.
-    fn repeats_to_count(&self, stored: &Ids) -> Vec<u32> {
-        if self.repeats.is_empty() || !self.parts.iter().any(|it| stored[it.kind].contains(it.id)) {
-            return Vec::new();
-        }
-        let rows = self.repeated_records().map(|it| it[0].1);
-        rows.filter(|&row| !self.rows[row as usize].is_stamped)
-            .collect()
-    }
-
-    /// The rows that may be stored under ids which a look-up with this `horizon` has missed, in order.
-    pub fn late_rows(&self, horizon: IdHorizon) -> Vec<u32> {
-        let (expired, lost_before) = (horizon.expired, self.lost_before(horizon));
-        let before = expired.before.max(lost_before);
-        let has_ids = self.request.is_some() || !self.parts.is_empty();
-        if !has_ids || self.rows.iter().all(|row| row.time >= before) {
-            return Vec::new();
-        }
-        let mut has_parts = vec![false; self.rows.len()];
-        for part in self.parts.iter().filter(|it| it.shape != Shape::Pair) {
-            has_parts[part.range()].fill(true);
-        }
-        let rows = (0..).zip(&self.rows).zip(has_parts);
-        let wanted = rows.filter(|((_, row), has_parts)| {
-            let expired = match row.names_itself {
-                true => expired,
-                false => horizon.expired_pairs(),
-            };
-            (row.time < expired.before && row.is_findable && *has_parts)
-                || (row.time < lost_before && !row.is_stamped)
-        });
-        wanted.map(|((at, _), _)| at).collect()
-    }
-
-    /// Whether any of its rows has passed the retention and the grace since it was accepted. Stored rows
-    /// can then show no run that it is part of. The request's next try will have it refused.
-    pub fn has_dropped_rows(&self, horizon: IdHorizon) -> bool {
-        self.rows
-            .iter()
-            .any(|row| row.time < horizon.dropped_before)
-    }
-
-    /// The rows to find need only be sought in files that have rows of this version or an earlier one. So a
-    /// backlog is not compared with itself.
-    ///
-    /// But of a log that occurs twice in its block, only a count of all its rows tells how many are stored. And a
-    /// record that is known by its id may be of any age.
-    pub fn newest_version_to_read(&self, known: &Known) -> Version {
-        match self.twins.is_empty()
-            && self.repeats.is_empty()
-            && self.forgotten_before == Nanos::MIN
-            && self.rows_to_locate(&known.stored).is_empty()
-        {
-            true => known.horizon.expired.join(known.horizon.lost).version,
-            false => Version(u64::MAX),
-        }
+    fn copies_of(&self, hash: u128) -> &[Fingerprint] {
+        let rest = &self.found[self.found.partition_point(|it| it.hash < hash)..];
+        &rest[..rest.partition_point(|it| it.hash == hash)]
     }
 }

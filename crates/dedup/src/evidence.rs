@@ -183,13 +183,11 @@ pub(crate) fn runs_of(
 ///
 /// A stored `x a y` matches both `a`s of `x a a y`, one by each of its pairs. So a log stays matched only as often as
 /// it begins one of the `known_pairs`, or as often as it ends one, or once more than it follows itself. Those are
-/// in order, and `twins` is as in `Identity::twins`. It also stays matched as often as stored rows show it
-/// `in_pieces`, which is as in `Identity::copies_in_pieces`.
+/// in order, and `twins` is as in `Identity::twins`.
 pub(crate) fn spare_surplus(
     is_matched: &mut [bool],
     known_pairs: &[Range<usize>],
     twins: &[(u32, u32)],
-    in_pieces: &[(u32, u32)],
 ) {
     let is_known = |start: usize, end: usize| {
         (known_pairs.binary_search_by_key(&(start, end), |it| (it.start, it.end))).is_ok()
@@ -202,9 +200,7 @@ pub(crate) fn spare_surplus(
         let neighbours = rows.iter().tuple_windows();
         let follows = neighbours.filter(|&(&a, &b)| b == a + 1 && is_known(a, b + 1));
         let matches = begins.count().max(ends.count()).max(follows.count() + 1);
-        let counted = in_pieces.binary_search_by_key(&of_line[0].0, |it| it.0);
-        let counted = counted.map_or(0, |at| in_pieces[at].1 as usize);
-        for &row in rows.iter().skip(matches.max(counted)) {
+        for &row in rows.iter().skip(matches) {
             is_matched[row] = false;
         }
     }

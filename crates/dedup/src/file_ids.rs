@@ -17,18 +17,20 @@ use stratum_model::{Nanos, Version};
 use stratum_wire::message;
 
 use crate::{
-    IdKind, IdSet, Identity, Ids, Item, Part, Receipt, Selection, Shape, StoredAs,
+    Id, IdKind, IdSet, Identity, Ids, Item, Part, Receipt, Selection, Shape, StoredAs,
     stored_as::StoredAsColumns,
 };
 
 mod columns;
 mod held_rows;
 mod places;
+mod requests;
 mod row_marks;
 mod stamps;
 
 use columns::{Parts, Rows};
 pub use held_rows::HeldRows;
+pub use requests::UploadedRow;
 pub use stamps::LatestStamps;
 
 /// The requests of a flushed file, in the order in which their rows were given to it.
@@ -62,7 +64,7 @@ struct RequestIds {
     refused: Vec<u32>,
     /// Of every row, unless no part needs them and no stamped row can expire before the others.
     details: Rows,
-    /// The first and last of [`Identity::accepted`], if any record was refused. Legacy files lack it.
+    /// The times between those of the records that were too old and too new. Only read.
     accepted: Option<(Nanos, Nanos)>,
     /// What `ids` would be in a legacy file. Only read, and no commit stored them.
     legacy_ids: Parts,
@@ -83,8 +85,12 @@ struct RequestIds {
     has_key: bool,
     /// For the receipt of each of `ids`, counted from the request's newest row.
     stored_as: Option<StoredAsColumns>,
+    /// The ids that its commit adds and that stand for no row by themselves: ties, and pairs with rejected logs.
+    further: Ids,
+    /// Each tie's row and id, and twice its `has_identity` plus its `is_certain`.
+    ties: Vec<(u32, Id, u32)>,
 }
-message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details, 7 accepted, 8 legacy_ids, 9 ranks, 10 scattered_pairs, 11 twins, 12 surplus, 13 former_ids, 14 former_ranks, 15 has_key, 16 stored_as });
+message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details, 7 accepted, 8 legacy_ids, 9 ranks, 10 scattered_pairs, 11 twins, 12 surplus, 13 former_ids, 14 former_ranks, 15 has_key, 16 stored_as, 17 further, 18 ties });
 
 impl FileIds {
     /// For the file of the rows that `selection` keeps of `requests`.
@@ -95,17 +101,16 @@ impl FileIds {
                 kind: IdKind::Request,
                 id,
                 shape: Shape::Block { refused_before: 0 },
-                group: 0,
                 rows: 0..rows,
                 is_short_lived: false,
             };
-            let ungrouped = |part: &Part| Part {
+            let as_stored = |part: &Part| Part {
                 // Either stands for one row by itself.
                 shape: match part.shape {
                     Shape::Place { .. } => Shape::Named,
+                    Shape::Half(_) => Shape::Pair,
                     shape => shape,
                 },
-                group: 0,
                 is_short_lived: false,
                 ..part.clone()
             };
@@ -117,24 +122,22 @@ impl FileIds {
                 surplus.range(part.rows.clone()).next().is_none()
                     || selection.ids[part.kind].contains(part.id)
             };
-            let parts = parts_with_rows(request).filter(is_its_own).map(ungrouped);
+            let parts = parts_with_rows(request).filter(is_its_own).map(as_stored);
             let mut receipt = request.receipt();
             receipt.notes.equal_rows = *equal_rows;
             let has_both_times = !request.rows.iter().map(|row| row.is_stamped).all_equal();
             let has_details = request.parts.iter().any(needs_details)
                 || (request.request.is_some() && has_both_times)
-                || !request.marks.is_empty();
+                || request.parts.iter().any(|it| it.shape == Shape::Mark);
             let details = has_details.then(|| request.rows.clone());
             let parts = Vec::from_iter(request.request.into_iter().map(whole).chain(parts));
-            let stored_as = parts
-                .iter()
-                .take_while(|_| request.is_described())
-                .map(|part| {
-                    let item = (selection.ids[part.kind].get(part.id))
-                        .or_else(|| selection.found[part.kind].get(part.id));
-                    let said = item.and_then(|it| it.1).unwrap_or_default();
-                    (said.notes.stored_as, receipt.newest_row)
-                });
+            let is_described = request.timeless_names().next().is_some();
+            let stored_as = parts.iter().take_while(|_| is_described).map(|part| {
+                let item = (selection.ids[part.kind].get(part.id))
+                    .or_else(|| selection.found[part.kind].get(part.id));
+                let said = item.and_then(|it| it.1).unwrap_or_default();
+                (said.notes.stored_as, receipt.newest_row)
+            });
             RequestIds {
                 receipt,
                 rows,
@@ -143,8 +146,7 @@ impl FileIds {
                 ids: Parts(parts),
                 refused: request.refused.clone(),
                 details: Rows(details.unwrap_or_default()),
-                accepted: (!request.refused.is_empty())
-                    .then(|| request.accepted.clone().into_inner()),
+                accepted: None,
                 legacy_ids: Parts(Vec::new()),
                 ranks: request.ranks.clone(),
                 scattered_pairs: request.scattered_pairs.clone(),
@@ -153,6 +155,16 @@ impl FileIds {
                 former_ids: Parts(Vec::new()),
                 former_ranks: Vec::new(),
                 has_key: request.has_idempotency_key,
+                further: Ids::from_fn(|kind| {
+                    let parts = request
+                        .parts
+                        .iter()
+                        .filter(|it| it.kind == kind && is_further(it));
+                    parts
+                        .filter_map(|it| selection.ids[kind].get(it.id))
+                        .collect()
+                }),
+                ties: request.parts.iter().filter_map(requests::tie_of).collect(),
             }
         };
         let count: usize = requests
@@ -165,11 +177,9 @@ impl FileIds {
             let revised = items.filter(|(_, receipt)| receipt.notes.revision > 0);
             revised.map(|(id, receipt)| (id, Some(receipt))).collect()
         });
-        // Release 0.2 would work out the receipts of blocks without their holes. The ids of counts could make up
-        // for as many that were stored already.
         let adds_all = selection.ids.len() == count
             && revised.is_empty()
-            && !(requests.iter()).any(|it| it.has_holes || it.parts.iter().any(Part::is_count));
+            && !(requests.iter()).any(|it| it.has_holes);
         let requests = izip!(requests, &selection.kept_rows, &selection.equal_rows);
         Self {
             added: (!adds_all).then(|| Ids::clone(&selection.ids)),
@@ -224,7 +234,11 @@ impl FileIds {
                 };
                 (id, own.map(widen))
             });
-            items.chain(self.revised[wanted].iter()).collect()
+            let further = self
+                .requests
+                .iter()
+                .flat_map(|it| it.further[wanted].iter());
+            (items.chain(further).chain(self.revised[wanted].iter())).collect()
         });
         ids.lasting.clone_from(&self.lasting);
         ids
@@ -266,6 +280,9 @@ impl FileIds {
         self.revised = Ids::default();
         for request in &mut self.requests {
             let kept = &request.kept;
+            if !kept.is_empty() {
+                request.further = Ids::default();
+            }
             let is_own = |part: &Part| kept.is_empty() || !kept[part.range()].contains(&false);
             let own = std::iter::zip(&request.ids.0, request.stored_as()).filter(|it| is_own(it.0));
             let own = own
@@ -293,28 +310,6 @@ impl FileIds {
         }
     }
 
-    /// Becomes that of the file without its rows that lie under `stored` ids, as if its requests had come
-    /// after those. It must have all their rows. Returns, for each, whether it is left out.
-    pub fn leave_out(&mut self, stored: &Ids) -> Vec<bool> {
-        let all = self.to_ids();
-        let new = |kind| {
-            all[kind]
-                .iter()
-                .filter(|it| !stored[kind].contains(it.0))
-                .collect()
-        };
-        self.added = Some(Ids::from_fn(new));
-        let mut repeats = Vec::new();
-        for request in &mut self.requests {
-            let left_out = request.rows_left_out_by(stored);
-            if left_out.contains(&true) {
-                request.kept = left_out.iter().map(|it| !it).collect();
-            }
-            repeats.extend(left_out);
-        }
-        repeats
-    }
-
     /// Whether no row has an id.
     pub fn is_empty(&self) -> bool {
         self.requests.iter().all(|request| request.ids.0.is_empty())
@@ -337,6 +332,7 @@ impl FileIds {
             let is_sound = [0, request.rows as usize].contains(&request.kept.len())
                 && ranks.all(|&rank| (rank as usize) < records)
                 && request.twins.iter().all(|it| it.0.max(it.1) < request.rows)
+                && request.ties.iter().all(|it| it.0 < request.rows)
                 && request.all_ids().all(is_sound);
             let left_out = request.kept.iter().filter(|is_kept| !**is_kept).count();
             is_sound.then(|| u64::from(request.rows) - left_out as u64)
@@ -346,9 +342,12 @@ impl FileIds {
     }
 }
 
-/// A count stands for no row of its own.
+fn is_further(part: &Part) -> bool {
+    matches!(part.shape, Shape::Tie { .. } | Shape::RejectedPair { .. })
+}
+
 fn parts_with_rows(request: &Identity) -> impl Iterator<Item = &Part> {
-    request.parts.iter().filter(|it| !it.is_count())
+    (request.parts.iter()).filter(|it| !is_further(it) && it.shape != Shape::Mark)
 }
 
 /// `new` are the ids that the commit of `request` adds.
@@ -366,7 +365,7 @@ fn twins_in_stored_pairs(request: &Identity, new: &Ids) -> Vec<u32> {
 
 /// For its receipt, or for the rule on runs.
 fn needs_details(part: &Part) -> bool {
-    part.kind == IdKind::Block || part.shape == Shape::Pair
+    part.kind == IdKind::Block || matches!(part.shape, Shape::Pair | Shape::Half(_))
 }
 
 impl RequestIds {

@@ -1,4 +1,4 @@
-//! Counts the stored copies of a request's records, and spends one on each row that is left out.
+//! For a recovery: counts the stored copies of a request's records, and spends one on each row that is left out.
 //!
 //! Several rules can take a row for a retry: the id of its request, its block, a pair or its name, and
 //! equal stored rows. Two of them may rest on the same stored copy. So no rule leaves a row out itself.
@@ -11,16 +11,12 @@
 
 use std::{hash::Hash, ops::Range};
 
-use ahash::AHashMap;
 use itertools::Itertools;
 
 /// What becomes of a row. Of two matches, the stronger counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Fate {
     Kept,
-    /// Left out, on evidence that chance could explain.
-    Equal,
-    /// Left out for certain.
     Retry,
 }
 
@@ -51,18 +47,6 @@ impl Ledger {
         Self(entries)
     }
 
-    /// Makes `row` draw on the same stored copies as `first`, an earlier row that equals it.
-    pub fn join(&mut self, row: usize, first: usize) {
-        let copies = self.copies(row);
-        self.0[row].account = self.0[first].account;
-        self.show(row, copies);
-    }
-
-    /// How many copies of the row's record have been shown to be stored.
-    pub fn copies(&self, row: usize) -> u32 {
-        self.0[self.0[row].account as usize].copies
-    }
-
     /// Notes that at least so many `copies` of the row's record are stored.
     pub fn show(&mut self, row: usize, copies: u32) {
         let account = self.0[row].account as usize;
@@ -79,29 +63,6 @@ impl Ledger {
         }
     }
 
-    /// Notes what the stored ids of these `pairs`, and halves of pairs, show of their logs. They show
-    /// nothing of a record that `names_itself`, since each copy of that has an id of its own.
-    ///
-    /// The occurrences of one pair are numbered, so a stored block had as many as are known. But different
-    /// pairs never add up. A stored `x a y` has one `a` under two pairs, and if `x a z` comes next, its
-    /// `a` is left out and lies under a third.
-    pub fn show_pairs(&mut self, pairs: &[Range<usize>], names_itself: impl Fn(usize) -> bool) {
-        let mut occurrences = AHashMap::new();
-        for pair in pairs {
-            let rows = [pair.start, pair.end - 1];
-            let accounts = rows.map(|row| self.0[row].account as usize);
-            let mut copies = 1;
-            if pair.len() == 2 {
-                let count = occurrences.entry(accounts).or_insert(0);
-                *count += 1;
-                copies = *count + u32::from(accounts[0] == accounts[1]);
-            }
-            for row in rows.into_iter().filter(|&row| !names_itself(row)) {
-                self.show(row, copies);
-            }
-        }
-    }
-
     /// Asks that the row be left out, if a stored copy is left for it.
     pub fn claim(&mut self, row: usize, fate: Fate) {
         self.0[row].claim = fate.max(self.0[row].claim);
@@ -111,11 +72,6 @@ impl Ledger {
     pub fn claim_own_copy(&mut self, row: usize, fate: Fate) {
         self.0[row].has_own_copy = true;
         self.claim(row, fate);
-    }
-
-    /// Takes back every claim of a row whose stored copy is gone.
-    pub fn revoke(&mut self, row: usize) {
-        self.0[row].claim = Fate::Kept;
     }
 
     /// The fates of some `rows`, which must be whole blocks, by what is known so far.
@@ -130,7 +86,7 @@ impl Ledger {
             spend(owner);
         }
         let fate = |entry: &Entry| match entry.claim {
-            Fate::Equal | Fate::Retry if entry.has_own_copy || spend(entry) => entry.claim,
+            Fate::Retry if entry.has_own_copy || spend(entry) => entry.claim,
             _ => Fate::Kept,
         };
         entries.map(fate).collect()

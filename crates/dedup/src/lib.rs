@@ -8,30 +8,28 @@
 //! 1. As a request is decoded, an [`IdentityBuilder`] gives it its [`Identity`].
 //! 2. The ingester asks about the batch's [`Ids`]. The registrar of each [`Shard`] looks them up in
 //!    its [`IdIndex`], and gives the ingester [`Holds`] on those that are new.
-//! 3. The ids of spans and uids last only for hours. For records that lie within the answer's [`IdHorizon`], the
-//!    ingester looks for [`EqualRows`] in the data files. It also counts there the copies of a log that its
-//!    block repeats, if ids leave their number in doubt. Pieces that are too small to be recognised are sought among
-//!    the tombstones of purges.
-//! 4. From what is [`Known`], a [`Selection`] leaves out the rows that are stored, as far as the
-//!    rule in `evidence` allows and the `ledger` has a stored copy for each. A request that meets another
-//!    batch's hold waits.
+//! 3. From what is [`Known`], `decide` works out which rows are stored already. Ids give it the evidence, and stored
+//!    rows the count. Where it needs rows it returns a [`Search`], and the ingester adds the [`EqualRows`] that it finds in
+//!    the data files to the request's [`Findings`]. That is also so within the [`IdHorizon`], where ids may be gone.
+//! 4. The [`Selection`] has the rows that are left, and the new ids. A request that meets another batch's hold waits.
 //! 5. The commit first claims the new ids. The registrars look them up again, and it is refused if any
 //!    is stored by now.
 //!
 //! Nothing here knows a wire format, a data file, or who leads.
 
+mod decide;
 mod digest;
-mod dropped_rows;
 mod equal_rows;
 mod evidence;
 mod file_ids;
+mod findings;
 mod holds;
 mod horizon;
 mod id;
 mod index;
+mod known;
 mod ledger;
 mod matches;
-mod purged_logs;
 mod receipt;
 mod record_ids;
 mod selection;
@@ -40,10 +38,10 @@ mod shard;
 mod stored_as;
 mod stored_rows;
 
-pub use dropped_rows::{Doubt, Suspect};
-pub use equal_rows::{BlockTimes, EqualRows, Fingerprint, Fingerprinter, Gap};
+pub use equal_rows::{BlockTimes, EqualRows, Fingerprint, Fingerprinter, Gap, Sought};
 pub use evidence::are_certain;
-pub use file_ids::{FileIds, HeldRows, LatestStamps};
+pub use file_ids::{FileIds, HeldRows, LatestStamps, UploadedRow};
+pub use findings::{Depth, Findings, Probe, Search};
 pub use holds::{HOLD_LIFETIME_MAX, Holds};
 pub use horizon::{Cutoff, IdExpiry, IdHorizon};
 pub use id::{Id, IdKind};
@@ -51,13 +49,14 @@ pub use index::{
     Archiver, IdExport, IdIndex, IdObject, Manifest, NextPack, Now, Pack, SegmentName,
     SegmentStore, Unavailable, Update,
 };
+pub use known::Known;
 pub use matches::Match;
 pub use receipt::{Notes, Receipt};
 pub use record_ids::{
-    Identity, IdentityBuilder, Part, Shape, TooManyIds,
+    Identity, IdentityBuilder, Part, Shape, Side, TooManyIds,
     line::{named_line, strip_line},
 };
-pub use selection::{Known, Selection};
+pub use selection::Selection;
 pub use set::{IdSet, Ids, Item};
 pub use shard::Shard;
 pub use stored_as::{RowClass, StoredAs};

@@ -1,14 +1,12 @@
 //! What is kept with the id of a request or a block: which of its records were stored.
 //!
-//! Which records are too old or too new changes with time and with the retention, so two tries of
-//! one request can have different rows. Mostly a try accepts one range of times. Then
-//! the range from the oldest stored row to the newest tells exactly which records are stored. A
-//! try that has rows outside it stores those, and commits the next revision of the receipt.
+//! Which records are rejected changes with time, with the retention and with its rules, so two tries of one request
+//! can have different rows. A try that rejects none and stamps no unnamed log stores them all, and its receipt *covers*
+//! them. Any other try has *holes*: its receipts cover nothing, and each record has an id of its own (`record_ids::places`).
 //!
-//! Tries that come over a retention apart may both refuse a record that lies between theirs. So a receipt
-//! can have a second, earlier range.
+//! Stored receipts may also cover one or two ranges of times, and a recovery unites those of two tries.
 //!
-//! Any other try has *holes*, and its receipts say so (`record_ids::holes`).
+//! Only the receipt of a single record is ever revised, when that record is stored again.
 
 use std::{cmp::Reverse, ops::RangeInclusive};
 
@@ -34,7 +32,6 @@ pub struct Notes {
     /// Counts the changes of the receipt. A commit must raise it by one (compare and swap).
     pub revision: u32,
     /// Of a request: how many rows were left out on weak evidence. Its retries are told of them too.
-    /// Of a [`Shape::Count`](crate::Shape::Count): how many copies of its log are stored.
     pub equal_rows: u32,
     /// The records of these times are stored too.
     pub earlier: TimeRange,
@@ -57,7 +54,7 @@ impl Default for Notes {
     }
 }
 
-/// A leader or a registrar of release 0.2 would drop a new field, and the receipt would then cover its holes.
+/// The top bit of the stored `equal_rows`.
 const HAS_HOLES: u32 = 1 << 31;
 
 /// Fields 1 to 4 counted rejections in legacy receipts.
@@ -130,12 +127,32 @@ impl Receipt {
         (row.is_stamped && !self.notes.has_holes) || row.times_of_tries().into_iter().any(is_stored)
     }
 
-    /// Rows before this time may be stored though it does not cover them, since it has had a third range.
-    pub(crate) fn forgotten_before(&self) -> Option<Nanos> {
-        let Notes {
-            revision, earlier, ..
-        } = self.notes;
-        (revision >= 2 && !earlier.is_empty()).then_some(earlier.min)
+    /// What the receipt of a request or a block tells of any one of its rows: at most a time that it is not before.
+    pub(crate) fn of_any_row(self) -> Self {
+        self.stored_as(StoredAs::at(self.notes.stored_as.time))
+            .passed_on()
+    }
+
+    /// For a new id of the record that this one stands for, so that the two expire together.
+    pub(crate) fn passed_on(self) -> Self {
+        let TimeRange { min, max } = self.times();
+        let receipt = Self {
+            oldest_row: min,
+            newest_row: max,
+            notes: Notes::default(),
+        };
+        receipt.stored_as(self.notes.stored_as)
+    }
+
+    /// For a record that is stored again. It takes in the times of the `last` receipt, so that it counts as the later
+    /// one, and has the revision after the `stored` one.
+    pub(crate) fn after(mut self, last: Option<Self>, stored: Option<Self>) -> Self {
+        let times = last
+            .map_or(TimeRange::EMPTY, Self::times)
+            .hull(self.times());
+        (self.oldest_row, self.newest_row) = (times.min, times.max);
+        self.notes.revision = stored.map_or(0, |it| it.notes.revision) + 1;
+        self
     }
 
     /// Whether it covers every row that `other` does.
@@ -188,34 +205,10 @@ impl Receipt {
             self.newest_row,
             Reverse(self.oldest_row),
             self.notes.revision,
-            self.notes.has_holes,
+            // Of two tries with the same times, a recovery must keep the one that covers them.
+            !self.notes.has_holes,
             (earlier.max, Reverse(earlier.min)),
             self.notes.stored_as,
         )
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use stratum_wire::{decode, encode};
-
-    use super::*;
-
-    struct NotesOfRelease02 {
-        revision: u32,
-        equal_rows: u32,
-        earlier: Option<TimeRange>,
-    }
-    message!(NotesOfRelease02 { 5 revision, 6 equal_rows, 7 earlier });
-
-    #[test]
-    fn the_mark_of_holes_passes_through_release_0_2() {
-        let notes = Notes {
-            equal_rows: 3,
-            has_holes: true,
-            ..Notes::default()
-        };
-        let there: (NotesOfRelease02,) = decode(&encode(&(notes,))).unwrap();
-        assert_eq!(decode::<(Notes,)>(&encode(&there)).unwrap().0, notes);
     }
 }

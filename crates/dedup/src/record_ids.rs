@@ -11,45 +11,42 @@
 //! 5. So that it is known if its records come in another order, a block that is out of order also
 //!    has the id that it would have if it were sorted by time. It has that only if a match would be
 //!    certain (`evidence`), since replicas log the same lines in different orders.
-//! 6. Of two neighbours whose times are far apart, one try may refuse one and the next accept both. So
-//!    each has an id for its *half* of the pair, whatever becomes of the other.
-//! 7. A repeated log that states no time has ids that count its copies (`counts`).
-//! 8. A record that is stored again after it was dropped may get ids that say so (`marks`).
+//! 6. Pairs are those of the block as it was sent, so a log also has one with a neighbour that is rejected. Of two
+//!    neighbours whose times are far apart, each has an id for its *half* of the pair, which expires with it alone.
+//! 7. A log with neither a name nor a time has *ties* to the nearest records that have either (`ties`).
+//! 8. In a try that rejects or stamps any, each record without a name has an id for its *place* (`places`).
 //!
-//! A record or a pair that occurs again in its block gets another id each time. So a stored one
-//! cancels only one of them, and a line that is meant twice is kept twice. Under a key, records that name
+//! A record or a pair that occurs again in its block gets another id each time. Under a key, records that name
 //! themselves are numbered through the whole request.
 //!
-//! An id is short-lived only if stored rows show all that it does (`horizon`). That takes a record which names itself,
-//! states its time and its service, and is stored as it was sent. Rows do not show which logs were neighbours.
+//! An id is short-lived only if stored rows show all that it does (`horizon`). That takes records which state their time
+//! and their service and are stored as they were sent: one that names itself, or a pair whose rows have links.
 //!
-//! Every id covers the tenant, the signal and the key. None covers which records were refused as too
-//! old or too new: a receipt tells that, or else each row has an id for its place (`holes`).
+//! Every id covers the tenant, the signal and the key. None covers which records were rejected.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 
-use stratum_model::{Attributes, Nanos, Value, attribute};
+use stratum_model::{Attributes, Expiry, Nanos, Value, attribute};
 
 pub(crate) use self::block::OriginHashes;
 use self::block::{Block, Record};
-pub use self::builder::IdentityBuilder;
+pub(crate) use self::neighbours::Neighbour;
+pub use self::{builder::IdentityBuilder, neighbours::Side};
 use crate::{
-    Id, IdKind, Item, Receipt, RowClass,
+    Id, IdKind, Item, Known, Receipt, RowClass, StoredAs,
     digest::is_blank,
-    equal_rows::EqualRow,
     evidence::{Row, is_certain},
-    purged_logs::PurgedLog,
 };
 
 mod block;
 mod builder;
-mod counts;
 mod deliveries;
 mod former;
-mod holes;
 mod keyed;
-mod marks;
+mod neighbours;
 mod pairs;
+mod places;
+mod ties;
 
 pub(crate) const UID_KEY: &str = "log.record.uid";
 const INSTANCE_KEY: &str = "service.instance.id";
@@ -62,7 +59,7 @@ pub(crate) const PARTS_MAX: usize = 1_100_000;
 pub struct TooManyIds;
 
 /// The ids of one request and of its parts. Its accepted records are its rows, numbered from 0.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Identity {
     pub request: Option<Id>,
     /// In the order of their blocks. Within a block, pairs are in the order of their rows.
@@ -70,28 +67,21 @@ pub struct Identity {
     /// Rows that would be stored twice if their block came again in another request. None if there
     /// is a key.
     pub doubtful_rows: u32,
-    /// In order. Empty unless stored rows have been searched.
-    pub(crate) equal_rows: Vec<EqualRow>,
-    /// Each row of which that search has counted the stored copies, with their number. In order.
-    pub(crate) counted_rows: Vec<(u32, u32)>,
-    /// The same for the first row of some `twins`, of only those copies that came in one block, or with the equals
-    /// of their neighbours.
-    pub(crate) copies_in_pieces: Vec<(u32, u32)>,
-    /// In order. Empty unless tombstones have been searched.
-    pub(crate) purged_logs: Vec<PurgedLog>,
     pub(crate) former_ids: Vec<former::FormerId>,
     pub(crate) has_idempotency_key: bool,
     /// See [`IdentityBuilder::require_certainty`].
     pub(crate) requires_certainty: bool,
+    /// See [`IdentityBuilder::link_rows`].
+    pub(crate) has_links: bool,
     pub(crate) key_hash: Option<u64>,
     /// In order.
     weak_blocks: Vec<deliveries::WeakBlock>,
     pub(crate) rows: Vec<Row>,
     /// For each block that has rows, the row after its last.
-    block_ends: Vec<u32>,
+    pub(crate) block_ends: Vec<u32>,
     /// For each row of a block that has pairs or a key, a hash of its record. It ends with the last such row.
     pub(crate) record_hashes: Vec<u64>,
-    /// For each record that was too old or too new, the rows before it. Another try of the request
+    /// For each record that was rejected, the rows before it. Another try of the request
     /// may have a row for it.
     pub(crate) refused: Vec<u32>,
     /// For each row under a [`Shape::Sorted`], its place in the sorted block, where refused records
@@ -105,20 +95,14 @@ pub struct Identity {
     pub(crate) twins: Vec<(u32, u32)>,
     /// Under a key, the records that occur in several blocks: a hash of each with its row, in order.
     pub(crate) repeats: Vec<(u64, u32)>,
-    /// The times between those of the records that were too old and too new.
-    pub(crate) accepted: RangeInclusive<Nanos>,
+    /// The rejected neighbours of its logs that have pairs, in order.
+    rejected_neighbours: Vec<(u32, Side, Neighbour)>,
     /// Whether this try or an earlier one has holes, so that every row has an id of its own.
     pub(crate) has_holes: bool,
-    /// A stored receipt of it may have forgotten a range of rows before this time, so those are sought.
-    pub(crate) forgotten_before: Nanos,
-    /// See [`Self::set_dropped_rows`].
-    pub(crate) dropped_rows: Vec<u32>,
-    /// Empty unless it is a retry that may need them.
-    pub(crate) marks: Vec<marks::Mark>,
-    /// The times that were stamped on its logs as they arrived.
-    pub(crate) arrivals: Range<Nanos>,
-    /// Of each row. Empty unless any has a name that covers no time.
+    /// Of each row. Empty unless any has an id that covers no time.
     pub(crate) classes: Vec<RowClass>,
+    /// The service of its rows from each of these on.
+    services: Vec<(u32, Box<str>)>,
 }
 
 /// Rows that have an id. Parts overlap: a row can be in its block and in two pairs.
@@ -127,10 +111,6 @@ pub struct Part {
     pub kind: IdKind,
     pub id: Id,
     pub shape: Shape,
-    /// Equal parts of one request cancel each other only if this differs. It tells blocks apart,
-    /// since a forwarder can join a block to its own retry. But whoever gives a key has made up the
-    /// request itself, and means all of it.
-    pub group: u32,
     pub rows: Range<u32>,
     pub is_short_lived: bool,
 }
@@ -140,9 +120,16 @@ pub struct Part {
 pub enum Shape {
     /// A record that names itself. It is stored.
     Named,
-    /// Two neighbours. They are stored if they lie in a run of such pairs that has an identity. With
-    /// one row, it is that row's half of a pair.
+    /// Two rows in a row. They were sent together.
     Pair,
+    /// A log's half of the pair on that side of it.
+    Half(Side),
+    /// The pair of a log with a neighbour that is rejected. It has the id that it would have with two rows.
+    RejectedPair {
+        side: Side,
+        /// Otherwise it is only asked about.
+        is_written: bool,
+    },
     /// The rows that its receipt covers are stored.
     Block {
         /// How many of its records come before its first row, and were refused.
@@ -155,11 +142,15 @@ pub enum Shape {
         /// Whether a match of that block or request would be.
         is_certain: bool,
     },
-    /// One of several equal logs. As many are stored as its receipt says.
-    Count {
-        /// How many this try has.
-        copies: u32,
+    /// A log with neither a name nor a time, by all that lies between it and a record that has either.
+    Tie {
+        /// Whether that record has one by itself.
+        has_identity: bool,
+        /// Whether that record has a name.
+        is_certain: bool,
     },
+    /// A log with a uid and a time that has been stored again. Its name has no receipt to revise.
+    Mark,
 }
 
 impl Part {
@@ -173,23 +164,31 @@ impl Part {
     }
 
     pub(crate) fn is_of_one_record(&self) -> bool {
-        matches!(self.shape, Shape::Named | Shape::Place { .. })
+        matches!(self.shape, Shape::Named | Shape::Place { .. } | Shape::Mark)
     }
 
-    pub(crate) fn is_count(&self) -> bool {
-        matches!(self.shape, Shape::Count { .. })
+    pub(crate) fn is_tie(&self) -> bool {
+        matches!(self.shape, Shape::Tie { .. })
     }
 
-    /// Its id as it is first stored. `rows` are those of its request.
+    /// Whether a commit adds its id if that is new.
+    pub(crate) fn is_written(&self) -> bool {
+        !matches!(
+            self.shape,
+            Shape::Mark
+                | Shape::RejectedPair {
+                    is_written: false,
+                    ..
+                }
+        )
+    }
+
+    /// Its id, with a receipt for the times of its rows. `rows` are those of its request.
     pub(crate) fn item(&self, rows: &[Row]) -> Item {
-        let receipt = || {
-            let mut receipt = Receipt::of(&rows[self.range()]);
-            if let Shape::Count { copies } = self.shape {
-                receipt.notes.equal_rows = copies;
-            }
-            receipt
-        };
-        (self.id, self.kind.has_receipts().then(receipt))
+        (
+            self.id,
+            (self.kind.has_receipts()).then(|| Receipt::of(&rows[self.range()])),
+        )
     }
 }
 
@@ -203,12 +202,13 @@ impl Identity {
         self.block_ends.partition_point(|&end| end as usize <= row)
     }
 
-    pub(crate) fn rows_of_block(&self, block: usize) -> Range<usize> {
-        let start = block.checked_sub(1).map_or(0, |it| self.block_ends[it]);
-        start as usize..self.block_ends[block] as usize
+    /// The rows of each block that has any.
+    pub(crate) fn block_ranges(&self) -> impl Iterator<Item = Range<usize>> {
+        let starts = [&0].into_iter().chain(&self.block_ends);
+        std::iter::zip(starts, &self.block_ends).map(|it| *it.0 as usize..*it.1 as usize)
     }
 
-    /// Equal records cancel each other only if this differs, as with [`Part::group`].
+    /// Equal records cancel each other only if this differs.
     pub(crate) fn group_of(&self, row: usize) -> u32 {
         match self.has_idempotency_key {
             true => 0,
@@ -216,12 +216,110 @@ impl Identity {
         }
     }
 
-    /// Those of `twins` that lie in the same block as the row.
-    pub(crate) fn twins_in_block_of(&self, row: usize) -> &[(u32, u32)] {
-        let before =
-            |block| (self.twins).partition_point(|it| self.block_of(it.0 as usize) < block);
-        let block = self.block_of(row);
-        &self.twins[before(block)..before(block + 1)]
+    /// Whether a log without a uid occurs several times in this block.
+    pub(crate) fn has_twins_in(&self, block: Range<usize>) -> bool {
+        let next = self
+            .twins
+            .partition_point(|it| (it.0 as usize) < block.start);
+        (self.twins.get(next)).is_some_and(|it| block.contains(&(it.0 as usize)))
+    }
+
+    /// Whether the row has no name, and was stamped on arrival.
+    pub(crate) fn is_arrival(&self, at: usize) -> bool {
+        self.rows[at].is_stamped && !self.rows[at].names_itself
+    }
+
+    /// Whether the row has a time and no name.
+    pub(crate) fn is_timed_log(&self, at: usize) -> bool {
+        !(self.rows[at].is_stamped || self.rows[at].names_itself)
+    }
+
+    /// Tells it the service and the level of each row, by which retention rules go.
+    pub fn note_rows<'a>(&mut self, rows: impl Iterator<Item = (&'a str, Option<&'a str>)>) {
+        if self.request.is_none() && self.parts.is_empty() {
+            return;
+        }
+        let has_classes = self.timeless_names().next().is_some()
+            || (0..self.rows.len()).any(|at| self.is_arrival(at));
+        let mut classes = Vec::new();
+        for (at, (service, level)) in (0..).zip(rows) {
+            if self.services.last().is_none_or(|it| *it.1 != *service) {
+                self.services.push((at, service.into()));
+            }
+            classes.extend(has_classes.then(|| RowClass::of(service, level)));
+        }
+        self.note_classes(classes.into_iter());
+    }
+
+    pub(crate) fn note_classes(&mut self, classes: impl Iterator<Item = RowClass>) {
+        let own = |(row, class): (&Row, RowClass)| match row.may_change_service {
+            true => class,
+            false => class.without_service(),
+        };
+        self.classes = std::iter::zip(&self.rows, classes).map(own).collect();
+    }
+
+    pub(crate) fn service_of(&self, at: usize) -> &str {
+        let end = self.services.partition_point(|it| it.0 as usize <= at);
+        self.services[..end].last().map_or("", |it| &it.1)
+    }
+
+    /// Whether it has a name, and a try of it at another level may lie under one of the `floors`.
+    pub(crate) fn is_under_a_floor(&self, at: usize, floors: &[Expiry]) -> bool {
+        let row = &self.rows[at];
+        row.names_itself
+            && floors
+                .iter()
+                .any(|it| it.covers_a_level(self.service_of(at), row.time))
+    }
+
+    /// Whether its decision may depend on the floors of rules that hide these rows by now.
+    pub fn needs_floors(&self, known: &Known, hidden: &[Expiry]) -> bool {
+        let has_ids = !known.stored.is_empty();
+        !hidden.is_empty()
+            && (has_ids && !self.classes.is_empty()
+                || (has_ids || known.calls_for_a_search(self))
+                    && (0..self.rows.len()).any(|at| self.is_under_a_floor(at, hidden)))
+    }
+
+    /// The ids of single records that cover no time, each with its row. A purge keeps such ids beside its tombstones.
+    pub fn timeless_names(&self) -> impl Iterator<Item = (u32, Id)> {
+        let parts = self
+            .parts
+            .iter()
+            .filter(|it| it.is_of_one_record() && it.is_written());
+        (parts.filter(|it| it.kind == IdKind::Block)).map(|it| (it.rows.start, it.id))
+    }
+
+    pub fn has_holes(&self) -> bool {
+        self.has_holes
+    }
+
+    /// The receipt of the whole request, as it is first stored.
+    pub(crate) fn receipt(&self) -> Receipt {
+        Receipt::of(&self.rows).with_holes(self.has_holes)
+    }
+
+    /// The id of one of its parts, as it is first stored with its rows.
+    pub(crate) fn item(&self, part: &Part) -> Item {
+        let (id, receipt) = part.item(&self.rows);
+        let complete = |it: Receipt| match part.is_of_one_record() || part.is_tie() {
+            true => it.stored_as(StoredAs {
+                time: it.newest_row,
+                class: self
+                    .classes
+                    .get(part.range().start)
+                    .copied()
+                    .unwrap_or_default(),
+            }),
+            false => it.with_holes(self.has_holes && part.is_block()),
+        };
+        (id, receipt.map(complete))
+    }
+
+    /// Tries of one request have the same rows only if this is the same.
+    pub fn rejected_records(&self) -> &[u32] {
+        &self.refused
     }
 
     /// The parts that are a [`Shape::Block`].
@@ -257,9 +355,6 @@ impl Identity {
 
     pub fn memory_bytes(&self) -> usize {
         capacity_bytes(&self.parts)
-            + capacity_bytes(&self.equal_rows)
-            + capacity_bytes(&self.counted_rows)
-            + capacity_bytes(&self.purged_logs)
             + capacity_bytes(&self.former_ids)
             + capacity_bytes(&self.block_ends)
             + capacity_bytes(&self.record_hashes)
@@ -270,8 +365,8 @@ impl Identity {
             + capacity_bytes(&self.scattered_pairs)
             + capacity_bytes(&self.twins)
             + capacity_bytes(&self.repeats)
-            + capacity_bytes(&self.dropped_rows)
-            + capacity_bytes(&self.marks)
+            + capacity_bytes(&self.rejected_neighbours)
+            + capacity_bytes(&self.services)
             + capacity_bytes(&self.classes)
     }
 }

@@ -520,12 +520,6 @@ impl Ids {
         })
     }
 
-    /// Those that no index knows, stored or not, since their rows are all before `dropped_before`.
-    #[must_use]
-    pub fn of_rows_dropped_before(&self, dropped_before: Nanos) -> Self {
-        Self::from_fn(|kind| self[kind].filtered(|it| !outlasts(it, dropped_before)))
-    }
-
     pub fn intersects(&self, other: &Self) -> bool {
         (IdKind::ALL.into_iter()).any(|kind| self[kind].intersects(&other[kind]))
     }

@@ -1,7 +1,7 @@
 //! What a receipt says of the stored copies of records whose id does not tell when they expire.
 //!
 //! Retention goes by the time, the service and the level of a row. A retry may differ from the stored try in
-//! each of those, so it cannot be judged by its own (`dropped_rows`).
+//! each of those, so it cannot be judged by its own (`decide`).
 //!
 //! Invariant: only a try that stores a row describes it. One that leaves it out passes on what it was told.
 
@@ -64,7 +64,7 @@ pub struct StoredAs {
     /// Under the id of one record, the time of its row. Under a shared id, the logs that were stamped on arrival are
     /// stored no earlier than if the first had this stamp.
     pub(crate) time: Nanos,
-    /// Only of a record that names itself. Any other has its service and level in its id.
+    /// Only under the id of one record.
     pub(crate) class: RowClass,
 }
 convert!(
@@ -83,18 +83,6 @@ impl StoredAs {
     pub(crate) fn at(time: Nanos) -> Self {
         let class = RowClass::default();
         Self { time, class }
-    }
-
-    /// For a pair with one log that was stamped on arrival. It has no class, whose room takes the [`Self::reach`].
-    pub(crate) fn of_run(time: Nanos, logs: usize) -> Self {
-        let (service, level) = (logs as u32 - 1, 0);
-        let class = RowClass { service, level };
-        Self { time, class }
-    }
-
-    /// Under a shared id: for how many logs in a row its time holds, from its own on.
-    pub(crate) fn reach(self) -> usize {
-        self.class.service as usize + 1
     }
 
     pub(crate) fn is_known(self) -> bool {

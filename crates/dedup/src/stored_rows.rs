@@ -98,7 +98,7 @@ impl StoredRowIds {
         let next = IdentityBuilder::new(&self.tenant, self.signal, None);
         let identity = std::mem::replace(&mut self.builder, next).finish();
         let mut identity = identity.expect("a set is small");
-        identity.note_rows(0..0, std::mem::take(&mut self.classes).into_iter());
+        identity.note_classes(std::mem::take(&mut self.classes).into_iter());
         // A block may have had a record several times, and each occurrence has an id of its own.
         let mut hasher = Hasher::new(&self.tenant, self.signal, None);
         let mut occurrences = AHashMap::new();

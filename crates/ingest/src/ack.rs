@@ -1,10 +1,10 @@
 //! The promise that a request is stored. These constructors are the only ones.
 
 use stratum_catalog::Committed;
-use stratum_dedup::Known;
+use stratum_dedup::Selection;
 use stratum_model::{Rejection, Rejections};
 
-use crate::intake::Request;
+use crate::{intake::Request, retry_check::Verified};
 
 /// Every record of the request is durable, but for those that [`Ack::rejections`] counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,19 +13,38 @@ pub struct Ack {
     known_rows: u32,
 }
 
+/// The rows of a request that were not stored this time.
+#[derive(Clone, Copy)]
+pub(crate) struct LeftOut {
+    rows: u32,
+    /// Of those, the ones that its sender must be told of.
+    equal: u32,
+    dropped: u32,
+}
+
+impl LeftOut {
+    /// Those of the request with that `number` in a `selection`.
+    pub fn of(selection: &Selection, number: usize) -> Self {
+        let kept = selection.kept_rows[number].iter().flatten();
+        Self {
+            rows: kept.filter(|it| !**it).count() as u32,
+            equal: selection.equal_rows[number],
+            dropped: selection.dropped_rows[number],
+        }
+    }
+}
+
 impl Ack {
-    /// The commit was of the batch that `request` is in, and left out its `known_rows`, of which
-    /// `equal_rows` are not certain.
-    pub(crate) fn after(_: Committed, request: &Request, known_rows: u32, equal_rows: u32) -> Self {
-        Self::with(request.rejections, known_rows, equal_rows)
+    /// The commit was of the batch that `request` is in, and left out those rows of it.
+    pub(crate) fn after(_: Committed, request: &Request, left_out: LeftOut) -> Self {
+        Self::without(request, left_out)
     }
 
-    /// If the leader has said that earlier attempts are durable, with every row of this one.
-    pub(crate) fn for_retry(known: &Known, request: &Request) -> Option<Self> {
-        let told_before = known.receipt(&request.identity)?.notes.equal_rows;
-        let equal_rows = request.identity.equal_rows_of_retry(told_before);
+    /// For a request that has nothing to commit, since earlier tries have stored its rows.
+    pub(crate) fn for_retry(_: Verified, request: &Request, left_out: LeftOut) -> Self {
         let rows = request.identity.row_count() as u32;
-        Some(Self::with(request.rejections, rows, equal_rows))
+        assert_eq!(left_out.rows, rows, "a new row needs a commit");
+        Self::without(request, left_out)
     }
 
     /// For a copy of the request that got this, of which at least `equal_rows` are not certain.
@@ -40,6 +59,11 @@ impl Ack {
 
     pub(crate) fn for_nothing_to_store(request: &Request) -> Option<Self> {
         (request.parts.is_empty()).then(|| Self::with(request.rejections, 0, 0))
+    }
+
+    fn without(request: &Request, left_out: LeftOut) -> Self {
+        let rejections = (request.rejections).with(Rejection::Dropped, left_out.dropped);
+        Self::with(rejections, left_out.rows, left_out.equal)
     }
 
     fn with(rejections: Rejections, known_rows: u32, equal_rows: u32) -> Self {

@@ -11,17 +11,23 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use itertools::Itertools;
 use stratum_catalog::{Catalog, CommitOutcome};
-use stratum_dedup::{FileIds, Ids, Known};
-use stratum_format::FormatError;
+use stratum_dedup::{FileIds, Findings, Identity, Ids, Selection, UploadedRow};
+use stratum_format::{FormatError, Rows};
 use stratum_model::{Entry, Kind, Lineage, ObjectName, Version};
 use stratum_store::{Store, StoreError};
 use tokio::time::sleep;
 
-use crate::flush::ASK_TIMEOUT;
+use crate::{
+    flush::ASK_TIMEOUT,
+    row_finder::{Answer, RowFinder, Subject},
+};
 
 /// Larger ones are not read, since nearly all are merged files.
 pub(crate) const FILE_BYTES_MAX: u64 = 32 << 20;
+/// What an adoption's search for stored rows counts as its memory for writes.
+const MEMORY_BYTES: usize = 64 << 20;
 /// Between two attempts, and two looks at whether this node leads.
 const PAUSE: Duration = Duration::from_secs(1);
 
@@ -76,33 +82,57 @@ pub(crate) async fn adopt(
     let Some(flush) = read(store, file).await? else {
         return Ok(false);
     };
-    let (ids, holder) = (
-        Arc::new(flush.ids.to_ids()),
-        catalog.new_holder().of(&file.tenant),
-    );
     // Before the question, as any flush is named.
     let name = catalog.new_object(&file.tenant, Kind::Data)?;
-    let Known {
-        stored, horizon, ..
-    } = catalog.hold(holder, ids.clone(), ASK_TIMEOUT).await?;
+    let (entry, whole) = (flush.entry.clone(), flush.whole.clone());
+    let (parts, places) =
+        tokio::task::spawn_blocking(move || stratum_format::given_rows(&entry, &whole)).await??;
+    let rows = parts.iter().flat_map(Rows::iter).map(|row| UploadedRow {
+        time: row.time(),
+        service: row.service(),
+        level: row.severity().name(),
+        delivery: row.delivery(),
+    });
+    let rows = places
+        .iter()
+        .zip(rows)
+        .sorted_by_key(|it| it.0)
+        .map(|it| it.1)
+        .collect_vec();
+    let mut requests = flush.ids.identities(&rows);
+    let answer = ask(catalog, &flush.entry, &mut requests).await?;
+    let horizon = answer.known.horizon;
     // Then a retry's ids may be gone, as when this node has been paused since it listed the file. The leader
     // would refuse the file itself, but not its rows under the new name.
     if horizon.expired.may_be_since(file.began) || horizon.lost.may_be_since(file.began) {
         return Ok(false);
     }
+    let finder = RowFinder::new(catalog.clone(), store.clone(), MEMORY_BYTES, 1);
+    let mut selection = select(&finder, &answer, &requests, (&parts, &places)).await?;
     // Whether those were stored is not known. No search would find them, but a tail would repeat them.
-    let stored = stored.merged(&ids.of_rows_dropped_before(horizon.dropped_before));
+    let mut rows = rows.iter();
+    for (kept, request) in std::iter::zip(&mut selection.kept_rows, &requests) {
+        let all = kept
+            .take()
+            .unwrap_or_else(|| vec![true; request.row_count()]);
+        let all = std::iter::zip(all, &mut rows)
+            .map(|(is_kept, row)| is_kept && row.time >= horizon.dropped_before);
+        *kept = Some(all.collect_vec()).filter(|it| it.contains(&false));
+    }
     let mut outcome = CommitOutcome::Withdrawn;
-    if stored.is_empty() {
+    if answer.known.stored.is_empty() && selection.kept_rows.iter().all(Option::is_none) {
         // Its ingester may be alive. The leader takes both their commits for one.
-        outcome = catalog.commit(flush.entry.clone(), ids).await?;
+        outcome = catalog
+            .commit(flush.entry.clone(), Arc::new(flush.ids.to_ids()))
+            .await?;
     }
     // A registrar withdraws a commit that is slow, and this one may have been acknowledged.
     if outcome == CommitOutcome::Withdrawn
-        && let Some((rest, ids)) = upload_rest(catalog, store, flush, &stored, name).await?
+        && let Some(rest) =
+            upload_rest(catalog, store, flush, (&requests, &selection), name).await?
     {
         outcome = catalog
-            .commit_unless(rest, None, Arc::new(ids), false, || false)
+            .commit_unless(rest, None, selection.ids, false, || false)
             .await?;
     }
     match outcome {
@@ -114,23 +144,91 @@ pub(crate) async fn adopt(
     }
 }
 
-/// Uploads under this `name` the rows of a `flush` that lie under no `stored` id, if there are any.
+/// About the ids of the `requests` of an upload, until they need no further ones.
+async fn ask(
+    catalog: &Catalog,
+    upload: &Entry,
+    requests: &mut [Identity],
+) -> Result<Answer, Error> {
+    let tenant = &upload.object.tenant;
+    let holder = catalog.new_holder().of(tenant);
+    loop {
+        let identities = requests.iter().collect_vec();
+        let (all, history) = (Selection::of_new(&identities).ids, catalog.history());
+        let known = catalog
+            .hold(
+                holder.clone(),
+                Identity::question(&identities, &all),
+                ASK_TIMEOUT,
+            )
+            .await?;
+        let answer = Answer::new(
+            catalog,
+            (tenant, upload.signal),
+            (known, history),
+            &identities,
+        )
+        .await?;
+        let mut has_changed = false;
+        for request in &mut *requests {
+            has_changed |= request.take_further_ids(&answer.known.stored, &all, &answer.floors)?;
+        }
+        if !has_changed {
+            return Ok(answer);
+        }
+    }
+}
+
+/// For the `requests` of an upload, whose rows are these `parts` and have these `places` among those of all requests.
+async fn select(
+    finder: &RowFinder,
+    answer: &Answer,
+    requests: &[Identity],
+    (parts, places): (&[Rows], &[usize]),
+) -> Result<Selection, Error> {
+    let (mut findings, mut verdicts) = (
+        vec![Findings::default(); requests.len()],
+        vec![Ok(()); requests.len()],
+    );
+    let (places, mut first): (Arc<[u32]>, _) = (places.iter().map(|&it| it as u32).collect(), 0);
+    let mut subjects = Vec::from_iter(std::iter::zip(requests, &mut findings).map(
+        |(identity, findings)| {
+            let numbers = Some((places.clone(), first));
+            first += identity.row_count() as u32;
+            Subject {
+                identity,
+                findings,
+                parts,
+                numbers,
+            }
+        },
+    ));
+    let selection = finder.select(answer, &mut subjects, &mut verdicts).await;
+    verdicts.into_iter().collect::<Result<(), _>>()?;
+    Ok(selection)
+}
+
+/// Uploads under this `name` the rows of a `flush` that the `selection` keeps of its `requests`, if there are any.
 async fn upload_rest(
     catalog: &Catalog,
     store: &Store,
-    Flush {
-        entry,
-        whole,
-        mut ids,
-    }: Flush,
-    stored: &Ids,
+    Flush { entry, whole, .. }: Flush,
+    (requests, selection): (&[Identity], &Selection),
     name: ObjectName,
-) -> Result<Option<(Entry, Ids)>, Error> {
-    let repeats = ids.leave_out(stored);
+) -> Result<Option<Entry>, Error> {
+    let of_request = |(request, kept): (&Identity, &Option<Vec<bool>>)| {
+        (0..request.row_count())
+            .map(|at| kept.as_ref().is_some_and(|it| !it[at]))
+            .collect_vec()
+    };
+    let repeats = std::iter::zip(requests, &selection.kept_rows)
+        .flat_map(of_request)
+        .collect_vec();
     if !repeats.contains(&false) {
         return Ok(None);
     }
-    (ids.asked_after, ids.uploaded_as) = (Some(name.began), Some(name.unique));
+    let mut ids = FileIds::of(&requests.iter().collect_vec(), selection, Some(name.began));
+    ids.uploaded_as = Some(name.unique);
     let lineage = Lineage {
         ids: stratum_wire::encode(&ids).into(),
         ..Lineage::default()
@@ -140,7 +238,7 @@ async fn upload_rest(
     catalog.check_name(&name).await?;
     let rest = file.entry(name);
     store.put(&rest.object, file.bytes).await?;
-    Ok(Some((rest, ids.into_added())))
+    Ok(Some(rest))
 }
 
 /// The entry and the ids of an uploaded `file`, if it is one that would be adopted.

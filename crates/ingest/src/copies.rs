@@ -13,15 +13,15 @@ use std::{
 use futures::{FutureExt, channel::oneshot, future::Shared};
 use parking_lot::Mutex;
 use stratum_dedup::Id;
-use stratum_model::{Rejections, Version};
+use stratum_model::Rejections;
 
 use crate::{Ack, WriteError, intake::Request};
 
 type Answer = Result<Ack, WriteError>;
 
-/// Two tries of a request have the same rows only if as many were too old, and as many too new, by
-/// the same retention rules.
-type Key = (Id, Rejections, Option<Version>);
+/// Two tries of a request have the same rows only if the same records were rejected, and the same answer only if for
+/// the same reasons.
+type Key = (Id, Rejections, Arc<[u32]>);
 
 #[derive(Default)]
 pub(crate) struct Copies(Mutex<HashMap<Key, (Reply, Weak<Waiters>)>>);
@@ -35,13 +35,16 @@ struct Waiters;
 impl Copies {
     /// Only the first of its id gets a promise, and has to be stored.
     pub fn enter(self: &Arc<Self>, request: &Request) -> (PendingAnswer, Option<Promise>) {
-        let key = request
-            .identity
-            .request
-            .map(|id| (id, request.rejections, request.relies_on_rules));
+        let key = request.identity.request.map(|id| {
+            (
+                id,
+                request.rejections,
+                request.identity.rejected_records().into(),
+            )
+        });
         let (sender, receiver) = oneshot::channel();
         let (reply, waiters) = (receiver.shared(), Arc::new(Waiters));
-        let first = key.and_then(|key| match self.0.lock().entry(key) {
+        let first = key.clone().and_then(|key| match self.0.lock().entry(key) {
             Entry::Occupied(first) => Some(first.get().clone()),
             Entry::Vacant(place) => {
                 place.insert((reply.clone(), Arc::downgrade(&waiters)));
@@ -119,7 +122,7 @@ impl Promise {
 
 impl Drop for Promise {
     fn drop(&mut self) {
-        if let Some(key) = self.key {
+        if let Some(key) = self.key.take() {
             self.copies.forget(key);
         }
     }

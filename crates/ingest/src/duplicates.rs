@@ -5,7 +5,7 @@ use stratum_dedup::Identity;
 /// Those of one request.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Duplicates {
-    pub rows: u32,
+    rows: u32,
     /// The only ones that could have been new records.
     by_times: u32,
 }

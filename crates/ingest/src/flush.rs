@@ -1,9 +1,8 @@
 //! Stores one batch, in these steps:
 //!
-//! 1. Ask the leader about the batch's ids. Requests that it has stored are acknowledged once
-//!    their rows are seen to be there (`retry_check`). Those that meet another batch's hold are put aside
-//!    until the rest are done, and by then are mostly stored. Records that are too old for their ids to
-//!    have been kept are sought among the stored rows (`row_finder`).
+//! 1. Ask about the batch's ids, and read the stored rows that its decision needs (`row_finder`). A request
+//!    that has nothing new is acknowledged once its rows are seen to be there (`retry_check`). Those that meet
+//!    another batch's hold are put aside until the rest are done, and by then are mostly stored.
 //! 2. Encode the rows that are not stored yet, and upload the file. It names their ids, and any
 //!    file of the batch that was refused, in case the catalog is ever lost.
 //!    Before the upload the leader confirms the time, if any request relies on it (`time_check`).
@@ -36,7 +35,9 @@ use std::{
 };
 
 use stratum_catalog::{CarriedFile, Catalog, CommitOutcome, Holder, Level, Revision};
-use stratum_dedup::{FileIds, HOLD_LIFETIME_MAX, Identity, Ids, Known, Selection};
+use stratum_dedup::{
+    FileIds, Findings, HOLD_LIFETIME_MAX, IdKind, Identity, Ids, Known, Selection,
+};
 use stratum_format::{EncodedFile, Rows, encode_flush};
 use stratum_memory::job::Pool;
 use stratum_model::{Entry, Kind, Lineage, Nanos, ObjectName, Signal, Tenant, Version};
@@ -46,17 +47,18 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::{Instrument, Span};
 
 use crate::{
-    Ack, WriteError, adoption,
+    Ack, WriteError,
+    ack::LeftOut,
+    adoption,
     copies::Promise,
     cpu_pool::CpuPool,
-    dropped_rows,
     duplicates::Duplicates,
     in_flight::{InFlight, Load},
     intake::{Request, too_many_ids},
     pressure::Pressure,
     purged_ids::PurgedIds,
-    retry_check::{Claim, RetryChecker},
-    row_finder::RowFinder,
+    retry_check::{Claim, RetryChecker, Verified},
+    row_finder::{Answer, RowFinder, Subject},
     stalls::Stalls,
     time_check::TimeCheck,
     urgency::{SDK_BATCH_RECORDS, Urgency},
@@ -78,6 +80,7 @@ const EXPRESS_RECORDS_MAX: usize = 2048;
 const BACKLOGGED: WriteError = WriteError::Overloaded("compaction has fallen behind");
 const MANY_RETRIES: WriteError =
     WriteError::Overloaded("earlier retries are waiting for their stored records to be read");
+const EXPIRED: &str = "some of its records have just expired";
 const RECOVERED: &str = "the catalog was recovered while this request was stored";
 /// What encoding may take: this for the open row group, and the next for the file and its copy.
 const ENCODER_BYTES: u64 = 96 << 20;
@@ -190,16 +193,9 @@ impl Flusher {
 
     /// Answers each member, or puts it into a later group.
     async fn round(&self, object: ObjectName, flush: &mut Flush, mut members: Vec<Member>) {
-        for Member { request, .. } in &mut members {
-            request.identity.forget_equal_rows();
-            request.identity.set_dropped_rows(Vec::new());
-            request.suspects = None;
-        }
-        let all = select(&members, &Ids::default());
-        let further =
-            [Identity::former_ids, Identity::marks_of].map(|it| it(&identities(&members)));
-        let further = further.into_iter().flatten();
-        let question = further.fold(all.ids.clone(), |ids, more| Arc::new(ids.merged(&more)));
+        (members.iter_mut()).for_each(|it| it.request.findings = Findings::default());
+        let all = Selection::of_new(&identities(&members));
+        let question = Identity::question(&identities(&members), &all.ids);
         let (history, asked) = (self.catalog.history(), Instant::now());
         let answer = self
             .catalog
@@ -217,18 +213,18 @@ impl Flusher {
                 .wait_for_purged_ids(&object.tenant, &known, flush, members)
                 .await;
         }
-        (members.iter_mut()).for_each(|it| it.request.identity.heed_forgotten_rows(&known.stored));
-        if heed_holes(&mut members, &known.stored, &all.ids) {
+        let (rows, requests) = (
+            (&object.tenant, members[0].request.signal),
+            identities(&members),
+        );
+        let Ok(answer) = Answer::new(&self.catalog, rows, (known, history), &requests).await else {
+            flush.groups.push(members);
+            return sleep(ASK_PAUSE).await;
+        };
+        if take_further_ids(&mut members, &answer, &all.ids) {
             return flush.groups.push(members);
         }
-        match dropped_rows::suspect(&self.catalog, &object.tenant, &known, &mut members).await {
-            Ok(false) => {}
-            Ok(true) => return flush.groups.push(members),
-            Err(_) => {
-                flush.groups.push(members);
-                return sleep(ASK_PAUSE).await;
-            }
-        }
+        let known = &answer.known;
         let is_late = |it: &Member| known.calls_for_a_search(&it.request.identity);
         if known.is_empty() && !members.iter().any(is_late) {
             return self.store((object, history), flush, members, all).await;
@@ -237,9 +233,8 @@ impl Flusher {
         // Others could take the same ids again and again.
         let respects_holds = flush.started.elapsed() < 2 * HOLD_LIFETIME_MAX;
         let (mut retries, mut waiting, mut new) = (Vec::new(), Vec::new(), Vec::new());
-        let is_retry = |it: &Member| known.receipt(&it.request.identity).is_some();
         for member in members {
-            if is_retry(&member) && member.request.suspects.is_none() {
+            if member.as_retry(&answer).is_some() {
                 retries.push(member);
             } else if respects_holds && known.is_held(&member.request.identity) {
                 waiting.push(member);
@@ -250,34 +245,30 @@ impl Flusher {
         flush
             .groups
             .extend(Some(waiting).filter(|waiting| !waiting.is_empty()));
-        let tenant = &object.tenant.clone();
-        let answer_retry = |member: Member| {
-            let ack = Ack::for_retry(&known, &member.request).expect("it has a receipt");
-            Duplicates::all_of(&member.request.identity).count();
-            member.answer(Ok(ack));
-        };
         let answer_retries = async {
-            let verdicts = self
-                .check_stored_rows(tenant, (&known, history), &mut retries)
-                .await;
-            refuse_unsound(retries, verdicts)
-                .into_iter()
-                .for_each(answer_retry);
+            let (verdicts, _) = self.check_stored_rows(&answer, &mut retries).await;
+            answer_retries(retries, verdicts, &answer)
         };
         let store_new = async {
-            let mut members = self
-                .retry_check(tenant, (&known, history), new, flush)
-                .await;
-            (members.extract_if(.., |it| is_retry(it))).for_each(answer_retry);
-            if !members.is_empty() {
-                let selection = select(&members, &known.stored);
-                self.store((object, history), flush, members, selection)
-                    .await;
-            } else if !flush.groups.is_empty() {
-                sleep(ASK_PAUSE).await;
+            let (members, selection) = self.check_new(&answer, new, flush).await;
+            let findings = Vec::from_iter(
+                members
+                    .iter()
+                    .map(|it| (&it.request.identity, &it.request.findings)),
+            );
+            match selection.map_or_else(|| answer.select(&findings), Ok) {
+                _ if members.is_empty() && flush.groups.is_empty() => {}
+                _ if members.is_empty() => sleep(ASK_PAUSE).await,
+                Ok(selection) => {
+                    self.store((object, history), flush, members, selection)
+                        .await
+                }
+                // They were to be left out for the rows of a member that has gone.
+                Err(_) => flush.groups.push(members),
             }
         };
-        futures::join!(answer_retries, store_new);
+        let (others, ()) = futures::join!(answer_retries, store_new);
+        flush.groups.push(others);
     }
 
     /// The members that state their times go first, and the others are judged again afterwards.
@@ -289,7 +280,7 @@ impl Flusher {
         mut members: Vec<Member>,
     ) {
         let is_timeless = |it: &mut Member| {
-            PurgedIds::may_be_among(&select(std::slice::from_ref(it), &Ids::default()).ids)
+            PurgedIds::may_be_among(&Selection::of_new(&[&it.request.identity]).ids)
         };
         let timeless = Vec::from_iter(members.extract_if(.., is_timeless));
         match self
@@ -303,13 +294,14 @@ impl Flusher {
         flush.groups.push(members);
     }
 
-    /// Finds the stored rows that ids do not account for, and verifies all those that the members repeat.
+    /// Reads the stored rows that the members' decision needs, and verifies all those that they repeat. Also returns the
+    /// selection of the members whose rows could be read.
     async fn check_stored_rows(
         &self,
-        tenant: &Tenant,
-        (known, history): (&Known, Option<Revision>),
+        answer: &Answer,
         members: &mut [Member],
-    ) -> Vec<Result<(), WriteError>> {
+    ) -> (Vec<Result<Verified, WriteError>>, Option<Selection>) {
+        let (Answer { tenant, known, .. }, count) = (answer, members.len());
         let load = Load {
             rows: members
                 .iter()
@@ -318,52 +310,67 @@ impl Flusher {
             bytes: members.iter().map(|it| it.request.memory.bytes()).sum(),
         };
         let check = async {
-            let mut requests = Vec::from_iter(members.iter_mut().map(|it| &mut it.request));
-            let finder = &self.row_finder;
-            let settled = (requests.iter_mut())
-                .map(|it| dropped_rows::settle(finder, tenant, (known, history), it));
-            let settled = futures::future::join_all(Vec::from_iter(settled)).await;
-            let found = finder.find(tenant, history, known, &mut requests).await;
-            let mut verdicts =
-                Vec::from_iter(std::iter::zip(settled, found).map(|it| it.0.and(it.1)));
-            let claims = std::iter::zip(&mut verdicts, &*members).filter(|it| it.0.is_ok());
-            let claims = claims.filter_map(|it| Some((it.0, Claim::of(&it.1.request, known)?)));
-            let (places, claims): (Vec<_>, _) = claims.unzip();
-            let checked = self.retry_checker.check(tenant, history, claims).await;
-            std::iter::zip(places, checked).for_each(|(place, verdict)| *place = verdict);
-            verdicts
+            let mut subjects = Vec::from_iter(members.iter_mut().map(Member::as_subject));
+            let searches = Vec::from_iter(
+                subjects
+                    .iter()
+                    .map(|it| known.search_for_services(it.identity)),
+            );
+            let (finder, mut found) = (&self.row_finder, vec![Ok(()); count]);
+            finder
+                .find(answer, &mut subjects, &searches, &mut found)
+                .await;
+            for (subject, verdict) in std::iter::zip(&subjects, &mut found) {
+                if subject.identity.has_dropped_rows(known.horizon)
+                    && !known.covers(subject.identity)
+                    && known.may_repeat_rows(subject.identity)
+                {
+                    *verdict = Err(WriteError::unavailable(EXPIRED));
+                }
+            }
+            let selection = finder.select(answer, &mut subjects, &mut found).await;
+            let claims = std::iter::zip(&found, &*members);
+            let claims = claims.map(|it| {
+                it.0.as_ref()
+                    .ok()
+                    .and_then(|()| Claim::of(&it.1.request, known))
+            });
+            let checked = self
+                .retry_checker
+                .check(tenant, answer.history, claims.collect())
+                .await;
+            let verdicts = std::iter::zip(found, checked).map(|it| it.0.and(it.1));
+            (verdicts.collect(), Some(selection))
         };
-        let verdicts = self
-            .in_flight
-            .wait_for_read(tenant, load, Box::pin(check))
-            .await;
-        verdicts.unwrap_or_else(|| vec![Err(MANY_RETRIES); members.len()])
+        let outcome = self.in_flight.wait_for_read(tenant, load, Box::pin(check));
+        (outcome.await).unwrap_or_else(|| (vec![Err(MANY_RETRIES); count], None))
     }
 
-    /// Refuses the members whose stored rows may be lost, and returns the others. If that takes long, those
-    /// that repeat nothing go on alone.
-    async fn retry_check(
+    /// Answers the members that are refused or turn out to be retries. Returns the others, and their selection if that is
+    /// known. If reading takes long, those that repeat nothing go on alone.
+    async fn check_new(
         &self,
-        tenant: &Tenant,
-        (known, history): (&Known, Option<Revision>),
+        answer: &Answer,
         mut members: Vec<Member>,
         flush: &mut Flush,
-    ) -> Vec<Member> {
-        let needs_files = |it: &Member| {
-            it.request.suspects.is_some() || known.may_repeat_rows(&it.request.identity)
-        };
-        let are_others_waiting = !members.iter().all(needs_files);
-        let check = self.check_stored_rows(tenant, (known, history), &mut members);
-        let verdicts = match are_others_waiting {
+    ) -> (Vec<Member>, Option<Selection>) {
+        let needs_files = |it: &Member| answer.known.may_repeat_rows(&it.request.identity);
+        let (are_others_waiting, count) = (!members.iter().all(needs_files), members.len());
+        let check = self.check_stored_rows(answer, &mut members);
+        let outcome = match are_others_waiting {
             true => timeout(RETRY_CHECK_WAIT_MAX, check).await,
             false => Ok(check.await),
         };
-        match verdicts {
-            Ok(verdicts) => refuse_unsound(members, verdicts),
+        match outcome {
+            Ok((verdicts, selection)) => {
+                let others = answer_retries(members, verdicts, answer);
+                let selection = selection.filter(|_| others.len() == count);
+                (others, selection)
+            }
             Err(_) => {
                 let slow = members.extract_if(.., |it| needs_files(it)).collect();
                 flush.groups.insert(0, slow);
-                members
+                (members, None)
             }
         }
     }
@@ -380,6 +387,7 @@ impl Flusher {
         let duplicates =
             kept_rows.map(|(it, kept)| Duplicates::of(&it.request.identity, kept.as_deref()));
         let duplicates = Vec::from_iter(duplicates);
+        let left_out = Vec::from_iter((0..members.len()).map(|it| LeftOut::of(&selection, it)));
         let mut ids = FileIds::of(&identities(&members), &selection, Some(object.began));
         ids.uploaded_as = Some(object.unique);
         let stands_alone = ids.stands_alone();
@@ -443,10 +451,10 @@ impl Flusher {
                 // Its requests may have been in any refused file. Those of a failed one have their answer.
                 let is_settled = |it: &ObjectName| *it == object || flush.refused.contains(it);
                 (flush.unacknowledged).retain(|it| !(has_file && is_settled(it)));
-                let counts = duplicates.into_iter().zip(selection.equal_rows);
-                for (member, (duplicates, equal_rows)) in members.into_iter().zip(counts) {
+                let counts = duplicates.into_iter().zip(left_out);
+                for (member, (duplicates, left_out)) in members.into_iter().zip(counts) {
                     duplicates.count();
-                    let ack = Ack::after(committed, &member.request, duplicates.rows, equal_rows);
+                    let ack = Ack::after(committed, &member.request, left_out);
                     member.answer(Ok(ack));
                 }
             }
@@ -603,37 +611,43 @@ fn encode_metered(
     encoded.map_err(too_large)?.map_err(WriteError::unavailable)
 }
 
-/// Gives further ids to the members of which another try, `stored` or in the `batch`, has had holes.
-/// Returns whether the batch has changed.
-fn heed_holes(members: &mut Vec<Member>, stored: &Ids, batch: &Ids) -> bool {
-    let has_holes = members.iter().any(|it| it.request.identity.has_holes());
-    let others = [
-        (!stored.is_empty()).then_some(stored),
-        has_holes.then_some(batch),
-    ];
+/// Returns whether any of the members has taken some or been refused, so that the `batch` must be asked about again.
+fn take_further_ids(members: &mut Vec<Member>, answer: &Answer, batch: &Ids) -> bool {
+    let stored = &answer.known.stored;
+    if stored.is_empty() && !members.iter().any(|it| it.request.identity.has_holes()) {
+        return false;
+    }
     let mut has_changed = false;
-    for ids in others.into_iter().flatten() {
-        let verdicts = members.iter_mut().map(|it| {
-            let gained = it.request.identity.heed_holes(ids);
-            has_changed |= gained != Ok(false);
-            gained.map(drop).map_err(too_many_ids)
-        });
-        let verdicts = verdicts.collect();
-        *members = refuse_unsound(std::mem::take(members), verdicts);
+    for mut member in std::mem::take(members) {
+        let gained = (member.request.identity).take_further_ids(stored, batch, &answer.floors);
+        has_changed |= gained != Ok(false);
+        match gained {
+            Ok(_) => members.push(member),
+            Err(error) => refuse(vec![member], too_many_ids(error)),
+        }
     }
     has_changed
 }
 
-/// Returns the others.
-fn refuse_unsound(members: Vec<Member>, verdicts: Vec<Result<(), WriteError>>) -> Vec<Member> {
-    let mut passed = Vec::new();
+/// Refuses the members whose stored rows may be lost, and acknowledges those that have nothing new. Returns the others.
+fn answer_retries(
+    members: Vec<Member>,
+    verdicts: Vec<Result<Verified, WriteError>>,
+    answer: &Answer,
+) -> Vec<Member> {
+    let mut others = Vec::new();
     for (member, verdict) in members.into_iter().zip(verdicts) {
-        match verdict {
-            Ok(()) => passed.push(member),
+        match verdict.map(|it| (it, member.as_retry(answer))) {
             Err(error) => refuse(vec![member], error),
+            Ok((_, None)) => others.push(member),
+            Ok((verified, Some(left_out))) => {
+                Duplicates::all_of(&member.request.identity).count();
+                let ack = Ack::for_retry(verified, &member.request, left_out);
+                member.answer(Ok(ack));
+            }
         }
     }
-    passed
+    others
 }
 
 fn discard(flush: &mut Flush, file: ObjectName) {
@@ -652,10 +666,6 @@ fn withdraw_abandoned(members: &mut Vec<Member>) {
 
 fn identities(members: &[Member]) -> Vec<&Identity> {
     members.iter().map(|it| &it.request.identity).collect()
-}
-
-fn select(members: &[Member], stored: &Ids) -> Selection {
-    Selection::of(&identities(members), stored)
 }
 
 /// What is `kept` of one request's rows, which run on through its `parts`. None of those is left
@@ -682,6 +692,25 @@ fn refuse(members: Vec<Member>, error: WriteError) {
 impl Member {
     pub fn is_fast(&self) -> bool {
         self.request.urgency >= Urgency::Fast
+    }
+
+    /// Its rows, if it came before and its findings suffice to show that it has nothing to commit.
+    fn as_retry(&self, answer: &Answer) -> Option<LeftOut> {
+        let Request {
+            identity, findings, ..
+        } = &self.request;
+        answer.known.stored[IdKind::Request].get(identity.request?)?;
+        let selection = answer.select(&[(identity, findings)]).ok()?;
+        selection.is_empty().then(|| LeftOut::of(&selection, 0))
+    }
+
+    pub fn as_subject(&mut self) -> Subject<'_> {
+        Subject {
+            identity: &self.request.identity,
+            findings: &mut self.request.findings,
+            parts: &self.request.parts,
+            numbers: None,
+        }
     }
 
     fn could_be_doubled(&self) -> bool {

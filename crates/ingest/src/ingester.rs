@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::{Either, ready};
-use stratum_catalog::{Catalog, ServiceNote, Trouble};
+use stratum_catalog::{Catalog, Level, ServiceNote, Trouble};
 use stratum_dedup::IdentityBuilder;
 use stratum_model::{DAY, Signal, Tenant, nanos};
 use stratum_store::Store;
@@ -84,7 +84,12 @@ impl Ingester {
             flusher: Flusher {
                 retry_checker: RetryChecker::new(catalog.clone(), store.clone(), &config),
                 purged_ids: PurgedIds::new(catalog.clone(), store.clone()),
-                row_finder: RowFinder::new(catalog.clone(), store.clone(), &config),
+                row_finder: RowFinder::new(
+                    catalog.clone(),
+                    store.clone(),
+                    config.memory_bytes,
+                    config.cores,
+                ),
                 catalog,
                 store,
                 encoding: CpuPool::new(config.cores),
@@ -263,12 +268,15 @@ impl Ingester {
         // The leader may not have noticed yet that time has moved on, as after a suspension.
         let own = std::time::UNIX_EPOCH.elapsed().map_or(0, nanos);
         clock.newest_accepted = clock.newest_accepted.max(own.saturating_add(DAY));
-        let identity = IdentityBuilder::new(
+        let mut identity = IdentityBuilder::new(
             &envelope.tenant,
             envelope.signal,
             envelope.idempotency_key.as_deref(),
         );
         let (signal, catalog) = (envelope.signal, &self.batcher.flusher.catalog);
+        if catalog.level() >= Level::IDS_IN_ROWS {
+            identity.link_rows();
+        }
         let random = catalog.random() as u32;
         let decoding = &self.decoding[usize::from(memory.is_small)];
         let (ingester, tenant) = (self.clone(), envelope.tenant.clone());

@@ -2,7 +2,7 @@
 //! they come.
 
 use stratum_catalog::{Clock, ExpiredOnArrival};
-use stratum_dedup::{Identity, IdentityBuilder, RowClass, TooManyIds};
+use stratum_dedup::{Findings, Identity, IdentityBuilder, TooManyIds};
 use stratum_format::{Additions, Rows, RowsBuilder};
 use stratum_model::{
     Level, Log, MINUTE, Nanos, Origin, Rejection, Rejections, Signal, Span, Version,
@@ -11,7 +11,6 @@ use stratum_model::{
 use crate::{
     Reservation, WriteError,
     cpu_limit::CpuLimit,
-    dropped_rows::Suspects,
     shedding::Sender,
     urgency::{Pace, Urgency},
 };
@@ -87,8 +86,8 @@ pub(crate) struct Request {
     pub relies_on_rules: Option<Version>,
     /// Whether they went by a time. Their floors rest on none.
     pub has_time_of_rules: bool,
-    /// The rows that may have to be stored again, until that is settled.
-    pub suspects: Option<Suspects>,
+    /// What has been read of its stored rows since the last answer about its ids.
+    pub findings: Findings,
     pub urgency: Urgency,
     pub memory: Reservation,
 }
@@ -333,12 +332,12 @@ impl Intake {
         } = self;
         let mut identity = identity.finish().map_err(too_many_ids)?;
         let rows = parts.iter().flat_map(Rows::iter);
-        identity.note_rows(
-            clock.now..clock.now + unstamped_logs,
-            rows.map(|row| RowClass::of(row.service(), row.severity().name())),
-        );
+        identity.note_rows(rows.map(|row| (row.service(), row.severity().name())));
         if let Some(mut deliveries) = identity.deliveries(random) {
             parts = Vec::from_iter(parts.into_iter().map(|it| it.delivered(&mut deliveries)));
+        }
+        if let Some(mut links) = identity.links() {
+            parts = Vec::from_iter(parts.into_iter().map(|it| it.with_links(&mut links)));
         }
         let part_bytes: usize = parts.iter().map(Rows::memory_bytes).sum();
         // A request that fits at all is let through, if need be with the whole budget to itself.
@@ -347,7 +346,7 @@ impl Intake {
         resize_blocking(&mut memory, bytes)?;
         let is_relied_on = unstamped_logs > 0 || rejections.count(Rejection::TooNew) > 0;
         Ok(Request {
-            suspects: None,
+            findings: Findings::default(),
             urgency: pace.urgency(ended_blocks),
             signal,
             identity,

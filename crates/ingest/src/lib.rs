@@ -16,7 +16,6 @@ mod batch;
 mod copies;
 mod cpu_limit;
 mod cpu_pool;
-mod dropped_rows;
 mod duplicates;
 mod error;
 mod flush;

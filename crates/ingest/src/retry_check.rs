@@ -55,6 +55,10 @@ const GROUPS_AT_ONCE_MAX: usize = 32;
 /// Verdicts may take this fraction of the memory for writes, on top of that.
 const CACHE_DIVISOR: usize = 32;
 
+/// The stored rows that a request repeats have just been seen to be there. Only [`RetryChecker::check`] makes one.
+#[derive(Clone, Copy)]
+pub(crate) struct Verified(());
+
 /// Where the rows must be for which those of one request may be left out.
 #[derive(Hash)]
 pub(crate) struct Claim {
@@ -71,7 +75,7 @@ impl Claim {
     pub fn of(request: &Request, known: &Known) -> Option<Self> {
         let (mut services, mut of_any) = (Vec::new(), Vec::new());
         let mut by_service = BTreeMap::<&str, Vec<_>>::new();
-        known.visit_matches(&request.identity, |it| {
+        known.visit_matches(&request.identity, &request.findings, |it| {
             if services.is_empty() {
                 let rows = request.parts.iter().flat_map(Rows::iter);
                 services.extend(rows.map(|row| row.service()));
@@ -171,15 +175,17 @@ impl RetryChecker {
         }
     }
 
-    /// For each of the `claims` of one batch, whether its rows may be left out.
+    /// For each request of one batch, whether the rows of its claim may be left out. One without a claim repeats none.
     pub async fn check(
         &self,
         tenant: &Tenant,
         history: Option<Revision>,
-        claims: Vec<Claim>,
-    ) -> Vec<Result<(), WriteError>> {
+        claims: Vec<Option<Claim>>,
+    ) -> Vec<Result<Verified, WriteError>> {
         let (mut fresh, mut retry_checks) = (Vec::new(), Vec::new());
-        for (place, claim) in claims.into_iter().map(Arc::new).enumerate() {
+        let mut all = vec![Ok(Verified(())); claims.len()];
+        let claims = claims.into_iter().enumerate();
+        for (place, claim) in claims.filter_map(|it| Some((it.0, Arc::new(it.1?)))) {
             match self.slow.lock().get(self.hasher.hash_one((tenant, &claim))) {
                 Some(checks) => retry_checks.push((vec![(place, claim)], Some(checks))),
                 None => fresh.push((place, claim)),
@@ -193,9 +199,10 @@ impl RetryChecker {
                 .map(|verdicts| places.into_iter().zip(verdicts))
                 .boxed()
         }));
-        let verdicts =
-            BTreeMap::from_iter(future::join_all(retry_checks).await.into_iter().flatten());
-        verdicts.into_values().collect()
+        for (place, verdict) in future::join_all(retry_checks).await.into_iter().flatten() {
+            all[place] = verdict.map(Verified);
+        }
+        all
     }
 
     async fn retry_check(

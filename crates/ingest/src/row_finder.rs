@@ -1,36 +1,29 @@
-//! Finds the stored rows that equal those of late requests, whose ids may have expired or been lost. The
-//! copies of a log that a cut retry repeats are counted in the same way, however young it is.
+//! Reads the stored rows and tombstones that the decision of a batch asks for (`stratum_dedup::Search`).
 //!
-//! 1. The leader names the live files of those rows' services and times that are old enough to have such
-//!    ids. After an outage there are none, since a backlog's own files are newer.
+//! 1. The leader names the live files and purges of those rows' services and times. For rows that are sought only because
+//!    their ids may have expired, it names only files that are old enough. After an outage there are none, since a
+//!    backlog's own files are newer.
 //! 2. The column of times is read from each row group that overlaps them (`reader`). It is cached, so
 //!    the next batch of a backlog mostly reads nothing.
-//! 3. Only where a stored row has the very service and time of a late one are both turned back into
+//! 3. Only where a stored row has the very service and time of a sought one are both turned back into
 //!    records and compared.
-//! 4. For a piece of a stored block, the deliveries of the rows between its own are read too. They tell
-//!    whether it is certain to be a retry.
+//! 4. For a piece of a stored block whose ids are gone, the deliveries of the rows between its own are read too. They
+//!    tell whether it is certain to be a retry.
 //!
-//! What is found is noted in each request's identity, and `stratum_dedup` judges it. A request that
-//! overlaps a file which cannot be read is refused, retryably: it may repeat that file's rows. That holds in step 4
-//! too, or a certain retry would be doubled or counted as rejected.
+//! A request that overlaps a file which cannot be read, or not in time, is refused, retryably. A failed read never passes
+//! for a missing row.
 //!
 //! A large request is sought a slice at a time, so that its search takes no more memory than a batch of small ones.
 //!
 //! Invariant: the files of a slice are all of one snapshot, which is no older than the answer about ids. So every
-//! row under an id that the answer lacks is seen, and none twice.
+//! row under an id that the answer has or lacks is seen, and none twice.
 //!
-//! A purge lists *tombstones* for its rows before it removes any. Step 1 names those with the files, and
-//! each counts as a stored row. Otherwise a retry would bring the row back, and double its neighbours.
-//! A piece of a retry may be too small to be recognised even so. A second search seeks its logs among tombstones alone.
-//!
-//! A row that a retention rule has dropped does not count, though its file may still have it. Its retry is turned
-//! away sooner, as too old (`intake`), unless it has another level or no time (`dropped_rows`).
+//! A row that a retention rule has dropped does not count, though its file may still have it.
 
 mod reader;
 mod wanted;
 
 use std::{
-    collections::{BTreeSet, HashMap, HashSet},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -38,23 +31,24 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, StreamExt, TryFutureExt, future::BoxFuture, stream};
-use itertools::Itertools;
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
+use itertools::{Itertools, izip};
 use parking_lot::Mutex;
-use stratum_catalog::{Catalog, Revision, RowRange};
-use stratum_dedup::{BlockTimes, EqualRows, Fingerprint, IdHorizon, Known, Suspect};
-use stratum_model::{
-    Entry, Expiry, Kind, MINUTE, Nanos, Signal, Tenant, TimeRange, TimeRanges, Version,
+use stratum_catalog::{Catalog, Revision};
+use stratum_dedup::{
+    BlockTimes, Depth, EqualRows, Findings, Gap, Identity, Known, Probe, Search, Selection, Sought,
 };
+use stratum_format::Rows;
+use stratum_model::{Entry, Expiry, Kind, Signal, Tenant, Version};
 use stratum_store::{Store, StoreError};
 use tokio::time::{Instant, timeout, timeout_at};
 
 pub(crate) use self::wanted::fingerprint;
 use self::{
     reader::{Hit, Reader},
-    wanted::{LateRows, Name, Wanted},
+    wanted::{Key, SoughtRows, Wanted},
 };
-use crate::{Config, WriteError, intake::Request, retry_check::refusal, times::Times};
+use crate::{WriteError, retry_check::refusal};
 
 /// Outlasts a takeover. Reads that have begun by then go on, and are cached for the next try.
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -66,328 +60,170 @@ const READS_AT_ONCE_MAX: usize = 128;
 const SLICE_ROWS: usize = if cfg!(test) { 1 << 12 } else { 1 << 17 };
 /// The cache may take this fraction of the memory for writes, on top of that.
 const CACHE_DIVISOR: usize = 8;
-/// Of two tries that raced, a recovery may keep the receipt of one and the tombstone of the other.
-const RACE_MAX: Nanos = MINUTE;
-const SLOW: &str = "this node is still looking for these late records among the stored ones";
+const SLOW: &str = "this node is still looking for these records among the stored ones";
 
 pub(crate) struct RowFinder {
     catalog: Catalog,
     reader: Reader,
 }
 
-/// One batch's search.
-struct Search<'a> {
+/// What a batch has been told of the store. All of it is so in that `history`.
+pub(crate) struct Answer {
+    pub tenant: Tenant,
+    pub signal: Signal,
+    pub history: Option<Revision>,
+    pub known: Known,
+    /// What rules have dropped, unless no request of the batch depends on it.
+    pub floors: Arc<[Expiry]>,
+}
+
+impl Answer {
+    /// The leader is asked for the floors only if a rule may hide a stored copy of one of the `requests`.
+    pub async fn new(
+        catalog: &Catalog,
+        (tenant, signal): (&Tenant, Signal),
+        (known, history): (Known, Option<Revision>),
+        requests: &[&Identity],
+    ) -> stratum_catalog::Result<Self> {
+        let mut floors = Arc::default();
+        if !known.stored.is_empty() || requests.iter().any(|it| known.calls_for_a_search(it)) {
+            let hidden = catalog.hidden_by_rules(tenant, signal)?;
+            if requests.iter().any(|it| it.needs_floors(&known, &hidden)) {
+                floors = catalog.dropped_by_rules(tenant, signal).await?.into();
+            }
+        }
+        let tenant = tenant.clone();
+        Ok(Self {
+            tenant,
+            signal,
+            history,
+            known,
+            floors,
+        })
+    }
+
+    /// See [`Selection::of`].
+    pub fn select(&self, requests: &[(&Identity, &Findings)]) -> Result<Selection, Vec<Search>> {
+        Selection::of(requests, &self.known, &self.floors)
+    }
+}
+
+/// A request whose stored rows are sought.
+pub(crate) struct Subject<'a> {
+    pub identity: &'a Identity,
+    pub findings: &'a mut Findings,
+    pub parts: &'a [Rows],
+    /// If the `parts` are those of a whole file: the place of each row there, and that of the request's first.
+    pub numbers: Option<(Arc<[u32]>, u32)>,
+}
+
+/// One search of a batch.
+struct Lookup<'a> {
     finder: &'a RowFinder,
-    tenant: &'a Tenant,
-    signal: Signal,
-    history: Option<Revision>,
-    /// Files whose rows are all younger are passed over. With `None`, only tombstones are read.
-    stored_by: Option<Version>,
-    horizon: IdHorizon,
-    /// Rows under these are passed over.
-    dropped: Arc<[Expiry]>,
+    answer: &'a Answer,
+    /// Files whose rows are all younger are passed over.
+    stored_by: Version,
 }
 
 /// What the files of one snapshot have shown.
 struct Found {
     /// For each request, those of its rows that have the service and time of a stored one.
-    own: Vec<Vec<(u32, Fingerprint)>>,
+    own: Vec<Vec<Sought>>,
     equal: EqualRows,
+    /// Those of the tombstones, in order.
+    purged_keys: Vec<Key>,
 }
 
 /// The files whose reads have failed.
 type Unreadable = Vec<(Arc<Entry>, StoreError)>;
+type Verdicts = Vec<Result<(), WriteError>>;
 
 impl RowFinder {
-    pub fn new(catalog: Catalog, store: Store, config: &Config) -> Self {
-        let reader = Reader::new(store, config.memory_bytes / CACHE_DIVISOR, config.cores);
+    /// `memory_bytes` are those for writes.
+    pub fn new(catalog: Catalog, store: Store, memory_bytes: usize, cores: usize) -> Self {
+        let reader = Reader::new(store, memory_bytes / CACHE_DIVISOR, cores);
         Self { catalog, reader }
     }
 
-    /// Notes in each of the `requests` of one batch which of its rows have stored equals. One for which
-    /// that fails must be refused. What is `known` of their ids is so in that `history`.
+    /// Reads until the `subjects` whose `verdicts` are still good can be decided, and returns the selection of those.
+    /// Each search goes deeper than the last, so there are few.
+    pub async fn select(
+        &self,
+        answer: &Answer,
+        subjects: &mut [Subject<'_>],
+        verdicts: &mut Verdicts,
+    ) -> Selection {
+        loop {
+            let good = izip!(&*subjects, &*verdicts).filter(|it| it.1.is_ok());
+            let mut of_good = match answer.select(
+                &good
+                    .map(|it| (it.0.identity, &*it.0.findings))
+                    .collect_vec(),
+            ) {
+                Ok(selection) => return selection,
+                Err(searches) => searches.into_iter(),
+            };
+            let searches = verdicts
+                .iter()
+                .map(|it| it.as_ref().ok().and_then(|()| of_good.next()));
+            let searches = searches.map(Option::unwrap_or_default).collect_vec();
+            self.find(answer, subjects, &searches, verdicts).await;
+        }
+    }
+
+    /// Answers one of the `searches` for each of the `subjects`. One for which that fails gets an error for its verdict.
     pub async fn find(
         &self,
-        tenant: &Tenant,
-        history: Option<Revision>,
-        known: &Known,
-        requests: &mut [&mut Request],
-    ) -> Vec<Result<(), WriteError>> {
-        let Some(signal) = requests.first().map(|it| it.signal) else {
-            return Vec::new();
-        };
-        let search = |stored_by| Search {
+        answer: &Answer,
+        subjects: &mut [Subject<'_>],
+        searches: &[Search],
+        verdicts: &mut Verdicts,
+    ) {
+        let probes = searches.iter().flat_map(|it| &it.probes);
+        let stored_by = probes
+            .filter_map(|it| it.depth.newest_version(answer.known.horizon))
+            .max();
+        let lookup = |stored_by| Lookup {
             finder: self,
-            tenant,
-            signal,
-            history,
+            answer,
             stored_by,
-            horizon: known.horizon,
-            dropped: Arc::default(),
         };
-        let mut verdicts = vec![Ok(()); requests.len()];
-        let late = Vec::from_iter(requests.iter().map(|it| LateRows::of(it, known)));
-        let versions = std::iter::zip(&*requests, &*late).filter(|it| !it.1.is_empty());
-        let versions = versions.map(|it| it.0.identity.newest_version_to_read(known));
-        if let stored_by @ Some(_) = versions.max() {
-            verdicts = match self.floors_over(&late, tenant, signal).await {
-                Ok(dropped) => {
-                    // A dropped row may have been stored again since, under the id of the first.
-                    let may_be_young = late.iter().any(|it| it.may_be_under(&dropped));
-                    let stored_by = stored_by.max(may_be_young.then_some(Version(u64::MAX)));
-                    let search = Search {
-                        dropped,
-                        ..search(stored_by)
-                    };
-                    search.find_late_rows(&late, requests).await
-                }
-                Err(error) => {
-                    let verdict = |it: &LateRows| match it.is_empty() {
-                        true => Ok(()),
-                        false => Err(WriteError::unavailable(&error)),
-                    };
-                    late.iter().map(verdict).collect()
-                }
-            };
-        }
-        let logs = Vec::from_iter(
-            requests
-                .iter()
-                .map(|it| LateRows::that_may_be_purged(it, known)),
+        let (deadline, most) = (
+            Instant::now() + TIMEOUT,
+            searches.iter().map(|it| it.probes.len()).max(),
         );
-        search(None)
-            .note_in_slices(&logs, requests, &mut verdicts)
-            .await;
-        verdicts
-    }
-
-    /// What rules have dropped, unless no row of these services and times can be among that.
-    async fn floors_over(
-        &self,
-        late: &[LateRows],
-        tenant: &Tenant,
-        signal: Signal,
-    ) -> stratum_catalog::Result<Arc<[Expiry]>> {
-        let hidden = self.catalog.hidden_by_rules(tenant, signal)?;
-        match late.iter().any(|it| it.may_be_under(&hidden)) {
-            true => Ok(self.catalog.dropped_by_rules(tenant, signal).await?.into()),
-            false => Ok(Arc::default()),
+        for slice in 0..most.unwrap_or(0).div_ceil(SLICE_ROWS) {
+            let probes = searches
+                .iter()
+                .map(|it| it.probes.chunks(SLICE_ROWS).nth(slice).unwrap_or_default());
+            let sought = izip!(&*subjects, probes)
+                .map(|it| SoughtRows::of(it.0, it.1))
+                .collect();
+            let lookup = lookup(stored_by.unwrap_or_default());
+            lookup
+                .note_equal_rows(sought, subjects, verdicts, deadline)
+                .await;
         }
-    }
-
-    /// The rows of those `suspects` of a request that have a tombstone at their times. With `floors`, an equal row
-    /// above those counts too.
-    pub async fn spared(
-        &self,
-        tenant: &Tenant,
-        history: Option<Revision>,
-        request: &Request,
-        suspects: &[Suspect],
-        floors: Option<&Arc<[Expiry]>>,
-    ) -> Result<Vec<u32>, WriteError> {
-        let search = Search {
-            finder: self,
-            tenant,
-            signal: request.signal,
-            history,
-            stored_by: floors.map(|_| Version(u64::MAX)),
-            horizon: IdHorizon::default(),
-            dropped: floors.cloned().unwrap_or_default(),
-        };
-        // The rows of release 0.1 do not show their key.
-        let may_lack_key = floors.is_some() && request.identity.delivery_of_purged_logs().is_some();
-        let (deadline, mut spared) = (Instant::now() + TIMEOUT, Vec::new());
-        let mut occurrences = HashMap::new();
-        for slice in suspects.chunks(SLICE_ROWS) {
-            let own = || LateRows::at_times(request, slice);
-            let without_key = may_lack_key.then(|| own().without_delivery());
-            let late: Arc<[_]> = std::iter::once(own()).chain(without_key).collect();
-            let (Found { own, mut equal }, unreadable) = search.equal_rows(&late, deadline).await?;
-            if let Some((_, error)) = unreadable.first() {
-                return Err(refusal(&self.reader.store, "may have been", error));
-            }
-            for &(row, fingerprint) in own.iter().flatten() {
-                let group = slice[slice.partition_point(|it| it.row < row)].group;
-                let count = occurrences
-                    .entry((fingerprint.to_bytes(), group))
-                    .or_insert(0);
-                *count += 1;
-                spared.extend((*count <= equal.count(fingerprint)).then_some(row));
-            }
-        }
-        Ok(spared)
-    }
-
-    /// The rows of those `suspects` of a request whose names a purge keeps. A tombstone itself is found only by the
-    /// service, the time and the body of its row, which a name need not cover.
-    pub async fn purged_by_name(
-        &self,
-        tenant: &Tenant,
-        history: Option<Revision>,
-        request: &Request,
-        suspects: &[Suspect],
-    ) -> Result<Vec<u32>, WriteError> {
-        let (names, mut purged) = (Name::all(tenant, request, suspects), Vec::new());
-        if names.is_empty() {
-            return Ok(purged);
-        }
-        let times = around(suspects, RACE_MAX);
-        let purges = (self.purges_at(tenant, request.signal, history, &times)).await?;
-        let reads =
-            (purges.iter()).map(|it| (it, self.reader.purged_names(it, &names, &times).boxed()));
-        (self.read_or_refuse(reads.collect(), |it| purged.extend(it))).await?;
-        Ok(purged)
-    }
-
-    /// The rows of those `suspects` of a request that have a tombstone at about their times, but for the tombstones
-    /// whose times are `taken`. A tombstone's hash covers its time, so each row is hashed for each.
-    pub async fn purged_nearby(
-        &self,
-        tenant: &Tenant,
-        history: Option<Revision>,
-        request: &Request,
-        suspects: Vec<Suspect>,
-        taken: HashSet<Nanos>,
-    ) -> Result<Vec<u32>, WriteError> {
-        if suspects.is_empty() {
-            return Ok(Vec::new());
-        }
-        let (times, mut tombstones) = (around(&suspects, Suspect::STAMPS_MAX), Vec::new());
-        let purges = (self.purges_at(tenant, request.signal, history, &times)).await?;
-        let reads = (purges.iter()).map(|it| (it, self.reader.tombstones_at(it, &times).boxed()));
-        (self.read_or_refuse(reads.collect(), |it| tombstones.extend(it))).await?;
-        tombstones.retain(|it| !taken.contains(&it.0));
-        if tombstones.is_empty() {
-            return Ok(Vec::new());
-        }
-        let (late, owner) = (LateRows::at_times(request, &suspects), tenant.clone());
-        let job = move || late.among_nearby(&owner, tombstones);
-        self.reader.cpu.run(tenant, job).await
-    }
-
-    async fn purges_at(
-        &self,
-        tenant: &Tenant,
-        signal: Signal,
-        history: Option<Revision>,
-        times: &Times,
-    ) -> Result<Vec<Arc<Entry>>, WriteError> {
-        let rows = RowRange {
-            tenant: tenant.clone(),
-            signal,
-            times: TimeRanges::covering(times.iter()),
-            services: Vec::new(),
-            stored_by: Some(Version(0)),
-        };
-        let files = self.catalog.files_overlapping(rows, history).await;
-        let mut files = files.map_err(WriteError::unavailable)?;
-        files.retain(|it| it.object.kind == Kind::Tombstones);
-        Ok(files)
-    }
-
-    /// Every service that has a row or a tombstone at the time of any of the `suspects`, and perhaps others.
-    pub async fn services_at(
-        &self,
-        tenant: &Tenant,
-        signal: Signal,
-        history: Option<Revision>,
-        suspects: &[Suspect],
-    ) -> Result<BTreeSet<String>, WriteError> {
-        let mut services = BTreeSet::new();
-        if suspects.is_empty() {
-            return Ok(services);
-        }
-        let rows = RowRange {
-            tenant: tenant.clone(),
-            signal,
-            times: TimeRanges::covering(suspects.iter().map(|it| TimeRange::at(it.time))),
-            services: Vec::new(),
-            stored_by: Some(Version(u64::MAX)),
-        };
-        let files = self.catalog.files_overlapping(rows, history).await;
-        let files = files.map_err(WriteError::unavailable)?;
-        let reads = files
-            .iter()
-            .map(|it| (it, self.reader.services(it).boxed()));
-        (self.read_or_refuse(reads.collect(), |it| services.extend(it))).await?;
-        Ok(services)
-    }
-
-    async fn read_or_refuse<T: Send>(
-        &self,
-        reads: Vec<Read<'_, T>>,
-        take: impl FnMut(T),
-    ) -> Result<(), WriteError> {
-        let unreadable = timeout(TIMEOUT, read_all(reads, take)).await;
-        let unreadable = unreadable.map_err(|_| WriteError::unavailable(SLOW))?;
-        match unreadable.first() {
-            Some((_, error)) => Err(refusal(&self.reader.store, "may have been", error)),
-            None => Ok(()),
+        if searches.iter().any(|it| it.wants_gaps) {
+            let with_gaps = izip!(searches, subjects, verdicts).filter(|it| it.0.wants_gaps);
+            let lookup = lookup(Version(u64::MAX));
+            lookup
+                .note_gaps(with_gaps.map(|it| (it.1, it.2)).collect())
+                .await;
         }
     }
 }
 
-impl Search<'_> {
-    async fn find_late_rows(
+impl Lookup<'_> {
+    fn check_readable(
         &self,
-        late: &[LateRows],
-        requests: &mut [&mut Request],
-    ) -> Vec<Result<(), WriteError>> {
-        let mut verdicts =
-            Vec::from_iter(std::iter::zip(&*requests, late).map(|(request, late)| {
-                match !late.is_empty() && request.identity.has_dropped_rows(self.horizon) {
-                    true => Err(WriteError::unavailable(
-                        "some of its records have just expired",
-                    )),
-                    false => Ok(()),
-                }
-            }));
-        self.note_in_slices(late, requests, &mut verdicts).await;
-
-        let has_gaps = |it: &&mut Request| it.identity.gaps_to_check().next().is_some();
-        let with_gaps = Vec::from_iter(requests.iter().positions(has_gaps));
-        if !with_gaps.is_empty() {
-            let mut blocks = self.block_times(late, requests).await;
-            for at in with_gaps {
-                let request = &mut requests[at].identity;
-                let noted = blocks.as_mut().map_err(|it| it.clone()).and_then(|blocks| {
-                    let Some((blocks, unreadable)) = blocks else {
-                        return Ok(());
-                    };
-                    let own =
-                        Wanted::of_gaps(&late[at..=at], [request.gaps_to_check()].into_iter());
-                    self.check_readable(&own, unreadable)?;
-                    blocks.note_in(request);
-                    Ok(())
-                });
-                verdicts[at] = verdicts[at].clone().and(noted);
-            }
-        }
-        verdicts
-    }
-
-    fn check_readable(&self, wanted: &Wanted, unreadable: &Unreadable) -> Result<(), WriteError> {
-        match unreadable.iter().find(|it| wanted.may_be_in(&it.0)) {
+        wanted: impl FnOnce() -> Wanted,
+        unreadable: &Unreadable,
+    ) -> Result<(), WriteError> {
+        let wanted = (!unreadable.is_empty()).then(wanted);
+        match wanted.and_then(|wanted| unreadable.iter().find(|it| wanted.may_be_in(&it.0))) {
             Some((_, error)) => Err(refusal(&self.finder.reader.store, "may have been", error)),
             None => Ok(()),
-        }
-    }
-
-    /// Steps 1 to 3. Failures are added to the `verdicts`.
-    async fn note_in_slices(
-        &self,
-        late: &[LateRows],
-        requests: &mut [&mut Request],
-        verdicts: &mut [Result<(), WriteError>],
-    ) {
-        let deadline = Instant::now() + TIMEOUT;
-        for first in (0..late.iter().map(LateRows::len).max().unwrap_or(0)).step_by(SLICE_ROWS) {
-            let slices: Arc<[_]> = late.iter().map(|it| it.slice(first, SLICE_ROWS)).collect();
-            let sought: usize = slices.iter().map(LateRows::len).sum();
-            metrics::counter!("stratum_ingest_sought_records_total").increment(sought as u64);
-            let found = self.note_equal_rows(slices, requests, deadline).await;
-            std::iter::zip(&mut *verdicts, found)
-                .for_each(|(all, next)| *all = all.clone().and(next));
         }
     }
 
@@ -413,124 +249,176 @@ impl Search<'_> {
     }
 
     async fn live_files(&self, wanted: &Wanted) -> Result<Vec<Arc<Entry>>, WriteError> {
-        let rows = wanted.row_range(self.tenant, self.signal, self.stored_by.unwrap_or_default());
-        let files = self.finder.catalog.files_overlapping(rows, self.history);
+        let Answer {
+            tenant,
+            signal,
+            history,
+            ..
+        } = self.answer;
+        let rows = wanted.row_range(tenant, *signal, self.stored_by);
+        let files = self.finder.catalog.files_overlapping(rows, *history);
         let mut files = files.await.map_err(WriteError::unavailable)?;
-        files.retain(|file| self.stored_by.is_some() || file.object.kind == Kind::Tombstones);
         files.retain(|file| wanted.may_be_in(file));
         Ok(files)
     }
 
-    /// Steps 1 to 3, for some `late` rows of each request.
+    /// Steps 1 to 3, for some `sought` rows of each of the `subjects`.
     async fn note_equal_rows(
         &self,
-        late: Arc<[LateRows]>,
-        requests: &mut [&mut Request],
+        sought: Arc<[SoughtRows]>,
+        subjects: &mut [Subject<'_>],
+        verdicts: &mut Verdicts,
         deadline: Instant,
-    ) -> Vec<Result<(), WriteError>> {
-        let mut found = self.equal_rows(&late, deadline).await;
-        let verdict = |(at, request): (usize, &mut &mut Request)| {
-            if late[at].is_empty() {
-                return Ok(());
-            }
+    ) {
+        let count: usize = sought.iter().map(|it| it.probes.len()).sum();
+        metrics::counter!("stratum_ingest_sought_records_total").increment(count as u64);
+        let wanted = &Wanted::of_rows(&sought);
+        let read = |files| self.equal_rows_in(files, &sought, wanted).boxed();
+        let found = timeout_at(deadline, self.read_live_files(wanted, read)).await;
+        let mut found = found.unwrap_or_else(|_| Err(WriteError::unavailable(SLOW)));
+        let mut note = |at: usize, subject: &mut Subject| {
             let (found, unreadable) = found.as_mut().map_err(|it| it.clone())?;
-            if !unreadable.is_empty() {
-                self.check_readable(&Wanted::of_rows(&late[at..=at]), unreadable)?;
+            self.check_readable(|| Wanted::of_rows(&sought[at..=at]), unreadable)?;
+            let (probes, findings) = (&sought[at].probes, &mut *subject.findings);
+            (found.equal).note_in(findings, subject.identity, probes, &found.own[at]);
+            for &probe in probes.iter().filter(|it| it.depth == Depth::AnyTombstone) {
+                findings.note_tombstone(probe, false);
             }
-            let (identity, own) = (&mut request.identity, &found.own[at]);
-            match self.stored_by {
-                Some(_) => found.equal.note_in(identity, own, self.horizon),
-                None => found.equal.note_purged_in(identity, own),
+            let purged =
+                (!found.purged_keys.is_empty()).then(|| sought[at].among(&found.purged_keys));
+            for (probe, _) in purged
+                .into_iter()
+                .flatten()
+                .filter(|it| it.0.depth == Depth::AnyTombstone)
+            {
+                findings.note_tombstone(probe, true);
             }
             Ok(())
         };
-        requests.iter_mut().enumerate().map(verdict).collect()
-    }
-
-    async fn equal_rows(
-        &self,
-        late: &Arc<[LateRows]>,
-        deadline: Instant,
-    ) -> Result<(Found, Unreadable), WriteError> {
-        let wanted = &Wanted::of_rows(late);
-        let read = |files| self.equal_rows_in(files, late, wanted).boxed();
-        let found = timeout_at(deadline, self.read_live_files(wanted, read)).await;
-        found.unwrap_or_else(|_| Err(WriteError::unavailable(SLOW)))
+        for (at, subject, verdict) in izip!(0.., subjects, verdicts) {
+            if verdict.is_ok() && !sought[at].probes.is_empty() {
+                *verdict = note(at, subject);
+            }
+        }
     }
 
     async fn equal_rows_in(
         &self,
         files: Vec<Arc<Entry>>,
-        late: &Arc<[LateRows]>,
+        sought: &Arc<[SoughtRows]>,
         wanted: &Wanted,
     ) -> Result<(Found, Unreadable), WriteError> {
-        let (reader, mut hits) = (&self.finder.reader, Vec::new());
+        let (reader, mut hits) = (&self.finder.reader, Vec::<Hit>::new());
         let reads = files.iter().map(|it| (it, reader.hits(it, wanted).boxed()));
         let mut unreadable = read_all(reads.collect(), |it| hits.extend(it)).await;
 
-        let own = self.own_fingerprints(late.clone(), &hits).await?;
-        let mut equal = EqualRows::of(own.iter().flatten().map(|it| it.1));
-        let reads = (hits.iter()).map(|it| {
-            let kind = it.file.object.kind;
+        let own = self.own_fingerprints(sought.clone(), &hits).await?;
+        let mut equal = EqualRows::of(own.iter().flatten());
+        let (purges, groups): (Vec<_>, Vec<_>) = hits
+            .iter()
+            .partition(|it| it.file.object.kind == Kind::Tombstones);
+        let reads = (groups.iter()).map(|it| {
             (
                 &it.file,
-                reader
-                    .fingerprints(it, &self.dropped)
-                    .map_ok(move |it| (kind, it))
-                    .boxed(),
+                reader.fingerprints(it, &self.answer.floors).boxed(),
             )
         });
-        let count = |(kind, stored): (Kind, Arc<Vec<_>>)| match kind {
-            Kind::Tombstones => stored.iter().for_each(|it| equal.add_purged(*it)),
-            _ => stored.iter().for_each(|it| equal.add(*it)),
+        let add = |stored: Arc<Vec<_>>| stored.iter().for_each(|it| equal.add(*it));
+        unreadable.extend(read_all(reads.collect(), add).await);
+        let reads = (purges.iter()).map(|it| (&it.file, reader.tombstones_of(it).boxed()));
+        let add = |stored: Vec<(_, _)>| {
+            stored
+                .into_iter()
+                .for_each(|it| equal.add_purged(it.0, it.1))
         };
-        unreadable.extend(read_all(reads.collect(), count).await);
-        Ok((Found { own, equal }, unreadable))
+        unreadable.extend(read_all(reads.collect(), add).await);
+        let purged_keys = purges
+            .iter()
+            .flat_map(|it| &it.keys)
+            .copied()
+            .sorted_unstable()
+            .collect();
+        Ok((
+            Found {
+                own,
+                equal,
+                purged_keys,
+            },
+            unreadable,
+        ))
     }
 
     async fn own_fingerprints(
         &self,
-        late: Arc<[LateRows]>,
+        sought: Arc<[SoughtRows]>,
         hits: &[Hit],
-    ) -> Result<Vec<Vec<(u32, Fingerprint)>>, WriteError> {
+    ) -> Result<Vec<Vec<Sought>>, WriteError> {
         if hits.is_empty() {
-            return Ok(vec![Vec::new(); late.len()]);
+            return Ok(vec![Vec::new(); sought.len()]);
         }
         let mut keys = Vec::from_iter(hits.iter().flat_map(|it| &it.keys).copied());
-        let (tenant, signal) = (self.tenant.clone(), self.signal);
+        let any_tombstones = hits
+            .iter()
+            .any(|it| it.file.object.kind == Kind::Tombstones);
+        let (tenant, signal) = (self.answer.tenant.clone(), self.answer.signal);
         let job = move || {
             keys.sort_unstable();
-            let of_request = |it: &LateRows| it.fingerprints(&tenant, signal, &keys);
-            late.iter().map(of_request).collect()
+            let of_request =
+                |it: &SoughtRows| it.fingerprints(&tenant, signal, &keys, any_tombstones);
+            sought.iter().map(of_request).collect()
         };
-        self.finder.reader.cpu.run(self.tenant, job).await
+        self.finder.reader.cpu.run(&self.answer.tenant, job).await
     }
 
-    /// Step 4. `None` if no later try would get further, because too much must be read. No piece is then certain.
+    /// Step 4.
+    async fn note_gaps(&self, subjects: Vec<(&mut Subject<'_>, &mut Result<(), WriteError>)>) {
+        let gaps = Vec::from_iter(subjects.iter().map(|(subject, _)| {
+            let gaps = subject.identity.gaps_to_check(subject.findings);
+            let probe = |it: &Gap| Probe {
+                row: it.row,
+                time: it.times.min,
+                depth: Depth::AllRows,
+            };
+            (
+                SoughtRows::of(subject, &gaps.iter().map(probe).collect_vec()),
+                gaps,
+            )
+        }));
+        let has_keys = subjects
+            .iter()
+            .any(|it| it.0.identity.delivery_of_key().is_some());
+        let mut blocks = self.block_times(&gaps, has_keys).await;
+        for (at, (subject, verdict)) in subjects.into_iter().enumerate() {
+            *verdict = blocks.as_mut().map_err(|it| it.clone()).and_then(|blocks| {
+                let Some((blocks, unreadable)) = blocks else {
+                    subject.findings.give_up_gaps();
+                    return Ok(());
+                };
+                self.check_readable(|| Wanted::of_gaps(&gaps[at..=at]), unreadable)?;
+                blocks.note_in(subject.findings, subject.identity);
+                Ok(())
+            });
+        }
+    }
+
+    /// `None` if no later try would get further, because too much must be read. No piece is then certain.
     async fn block_times(
         &self,
-        late: &[LateRows],
-        requests: &[&mut Request],
+        gaps: &[(SoughtRows, Vec<Gap>)],
+        has_keys: bool,
     ) -> Result<Option<(BlockTimes, Unreadable)>, WriteError> {
-        let gaps = || requests.iter().map(|it| it.identity.gaps_to_check());
-        let (reader, wanted) = (&self.finder.reader, &Wanted::of_gaps(late, gaps()));
-        let has_key = |it: &&mut Request| it.identity.delivery_of_purged_logs().is_some();
-        let has_keys =
-            (requests.iter()).any(|it| has_key(it) && it.identity.gaps_to_check().next().is_some());
+        let none_found = || BlockTimes::of(gaps.iter().flat_map(|it| &it.1).copied());
+        if gaps.iter().all(|it| it.1.is_empty()) {
+            return Ok(Some((none_found(), Vec::new())));
+        }
+        let (reader, wanted) = (&self.finder.reader, &Wanted::of_gaps(gaps));
         let rows_to_read = &AtomicUsize::new(0);
-        let read = |mut files: Vec<Arc<Entry>>| {
-            files.retain(|it| it.object.kind == Kind::Data);
+        let read = |files: Vec<Arc<Entry>>| {
             rows_to_read.store(0, Ordering::Relaxed);
+            let found = Mutex::new(none_found());
             let read = async move {
-                let found = Mutex::new(BlockTimes::of(gaps().flatten()));
-                let reads = files.iter().map(|it| {
-                    (
-                        it,
-                        reader
-                            .blocks((it, has_keys), wanted, &found, rows_to_read)
-                            .boxed(),
-                    )
-                });
+                let read = |file| reader.blocks((file, has_keys), wanted, &found, rows_to_read);
+                let reads = files.iter().map(|it| (it, read(it).boxed()));
                 let unreadable = read_all(reads.collect(), drop).await;
                 Ok((found.into_inner(), unreadable))
             };
@@ -542,14 +430,6 @@ impl Search<'_> {
             Err(_) => Err(WriteError::unavailable(SLOW)),
         }
     }
-}
-
-fn around(suspects: &[Suspect], margin: Nanos) -> Times {
-    let around = |it: &Suspect| TimeRange {
-        min: it.time.saturating_sub(margin),
-        max: it.time.saturating_add(margin),
-    };
-    Times::of(suspects.iter().map(around).collect())
 }
 
 /// Something that is read from a file.

@@ -97,7 +97,12 @@ impl Cluster {
         let store = Store::from_object_store(self.bucket.clone());
         Flusher {
             purged_ids: PurgedIds::new(self.catalog.clone(), store.clone()),
-            row_finder: RowFinder::new(self.catalog.clone(), store.clone(), &config(NEVER)),
+            row_finder: RowFinder::new(
+                self.catalog.clone(),
+                store.clone(),
+                config(NEVER).memory_bytes,
+                1,
+            ),
             retry_checker: RetryChecker::new(self.catalog.clone(), store.clone(), &config(NEVER)),
             catalog: self.catalog.clone(),
             store,
@@ -122,7 +127,8 @@ impl Cluster {
     }
 
     fn decoded(&self, clock: Clock, decode: impl FnOnce(&mut Intake)) -> (Member, PendingAnswer) {
-        let identity = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
+        let mut identity = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
+        identity.link_rows();
         let memory = Budget::new(16 << 20, 0).admit(&Tenant::default()).unwrap();
         let mut intake = Intake::new(Signal::Logs, clock, identity, memory);
         decode(&mut intake);
@@ -473,7 +479,7 @@ async fn logs_that_equal_every_other_one_of_a_stored_block_are_kept() {
 async fn a_batch_that_held_ids_and_failed_loses_nothing() {
     let cluster = Cluster::new().await;
     let (member, _) = cluster.member_at(cluster.catalog.clock().unwrap(), &[cluster.now]);
-    let ids = Selection::of(&[&member.request.identity], &Default::default()).ids;
+    let ids = Selection::of_new(&[&member.request.identity]).ids;
     cluster
         .catalog
         .hold(cluster.catalog.new_holder(), ids, NEVER)

@@ -16,10 +16,12 @@ pub enum Rejection {
     AmongDropped,
     /// Its writer is limited to other services, and could not be told so by a refusal of the request.
     Forbidden,
+    /// It was stored before, and a retention rule may have dropped it. Storing it again could double it, or undo a purge.
+    Dropped,
 }
 
 impl Rejection {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::TooOld,
         Self::TooNew,
         Self::TooLarge,
@@ -28,12 +30,14 @@ impl Rejection {
         Self::Unreadable,
         Self::AmongDropped,
         Self::Forbidden,
+        Self::Dropped,
     ];
 
     pub fn reason(self) -> &'static str {
         match self {
             Self::TooOld => "older than the retention",
             Self::AmongDropped => "older than records that a shorter retention dropped for good",
+            Self::Dropped => "sent before, and now older than a retention rule has kept",
             Self::Forbidden => "of a service that the key may not write",
             Self::TooNew => "over a day in the future",
             Self::TooLarge => "over 1 MiB in size",

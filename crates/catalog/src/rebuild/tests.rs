@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use itertools::Itertools;
-use stratum_dedup::{FileIds, Identity, IdentityBuilder, Ids, Selection};
+use stratum_dedup::{FileIds, Identity, IdentityBuilder, Selection};
 use stratum_model::{
     Entry, Extent, Kind, Lineage, Log, Nanos, ObjectName, Origin, Part, Signal, Tenant, TimeRange,
     Version,
@@ -211,7 +211,7 @@ fn try_of_a_log(key: Option<&[u8]>, now: Nanos) -> Identity {
 
 fn flush_of(file: &str, requests: &[Identity], now: Nanos) -> Upload {
     let requests = requests.iter().collect_vec();
-    let ids = FileIds::of(&requests, &Selection::of(&requests, &Ids::default()), None);
+    let ids = FileIds::of(&requests, &Selection::of_new(&requests), None);
     let mut entry = entry(file);
     Arc::make_mut(&mut entry).rows = requests.len() as u64;
     Arc::make_mut(&mut entry).times = TimeRange::at(now).into();

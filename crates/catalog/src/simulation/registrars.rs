@@ -33,7 +33,7 @@ pub const EVENTS: [&str; 9] = [
     "ids without a file",
     "read of a lineage",
     "read of archived ids",
-    "receipt revised",
+    "places taken",
     "rows left out",
 ];
 

@@ -13,6 +13,7 @@ pub struct Row {
     pub text: u64,
     pub has_uid: bool,
     pub delivery: Option<Delivery>,
+    pub link: Option<u32>,
 }
 
 /// What a comparison sees of a row.
@@ -27,6 +28,7 @@ impl Row {
             text: !event,
             has_uid: false,
             delivery: None,
+            link: None,
         }
     }
 
@@ -39,7 +41,12 @@ impl Row {
 
     pub fn fingerprint(&self, fingerprinter: &mut Fingerprinter) -> Fingerprint {
         let log = log(self.time, self.text, self.has_uid);
-        fingerprinter.log(&origin(), &log, self.delivery)
+        (fingerprinter.log(&origin(), &log, self.delivery)).with_link(self.link)
+    }
+
+    /// Stands for the content hash of its tombstone.
+    pub fn content(&self) -> u64 {
+        (self.time as u64).rotate_left(32) ^ self.text ^ u64::from(self.has_uid) << 62
     }
 
     fn names_itself(&self) -> bool {

@@ -38,7 +38,7 @@ const EVENTS: [&str; 29] = [
     "ids without a file",
     "lost race",
     "lost reply",
-    "receipt revised",
+    "places taken",
     "read of a lineage",
     "read of archived ids",
     "rebuild from a checkpoint",
@@ -305,10 +305,8 @@ fn check<F: Future<Output = ()> + Send + 'static>(
     // takeover would not be working.
     let unprobed = runs_with.remove("takeover before a probe").unwrap_or(0);
     assert!(runs.len() < 1000 || unprobed <= runs.len() / 100);
-    // It takes a cut block that has one log twice, which the tests of `stratum-dedup` aim at. Were it common,
-    // rows would be read needlessly.
-    let counting = runs_with.remove("count of a repeated log").unwrap_or(0);
-    assert!(runs.len() < 1000 || counting <= runs.len() / 20);
+    // Not every story has one. The workload asserts that no rows are read for new records.
+    runs_with.remove("count of a cut retry");
     assert!(runs.len() < 1000 || runs_with.keys().eq(&events));
 }
 

@@ -32,10 +32,13 @@ pub struct Request {
 
 impl Request {
     /// As an ingester decodes it at the time `now`.
-    pub fn decode(&self, universe: &Universe, now: Nanos) -> (Identity, Vec<Row>) {
+    pub fn decode(&self, universe: &Universe, now: Nanos, has_links: bool) -> (Identity, Vec<Row>) {
         let key = self.key.map(u64::to_le_bytes);
         let key = key.as_ref().map(|key| &key[..]);
         let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, key);
+        if has_links {
+            builder.link_rows();
+        }
         let mut rows = Vec::new();
         for block in &self.blocks {
             // What is accepted is one range of times, which takes in the logs that are stamped now.
@@ -76,6 +79,9 @@ impl Request {
             (rows.iter_mut()).zip(identity.deliveries(random).into_iter().flatten())
         {
             row.delivery = delivery;
+        }
+        for (row, link) in (rows.iter_mut()).zip(identity.links().into_iter().flatten()) {
+            row.link = link;
         }
         (identity, rows)
     }

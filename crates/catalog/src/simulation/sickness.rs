@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use stratum_dedup::{IdentityBuilder, Ids, Selection};
+use stratum_dedup::{IdentityBuilder, Selection};
 use stratum_model::{Log, Origin, Signal, Tenant, Version};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
@@ -267,7 +267,7 @@ fn refused_commits_do_not_hold_up_a_new_file_on_a_very_slow_bucket() {
             let (origin, log) = (Origin::default(), Log::default());
             request.add_log(&origin, &log, time, Ok(()));
             request.end_block().unwrap();
-            let ids = Selection::of(&[&request.finish().unwrap()], &Ids::default()).ids;
+            let ids = Selection::of_new(&[&request.finish().unwrap()]).ids;
             let upload = worker.upload(vec![Row::new(0, time)], Default::default());
             let entry = upload.await.unwrap();
             worker.catalog.commit(entry, ids).await.unwrap()

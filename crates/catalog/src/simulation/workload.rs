@@ -7,7 +7,8 @@ use futures::future::try_join_all;
 use itertools::{Itertools, izip};
 use parking_lot::Mutex;
 use stratum_dedup::{
-    EqualRows, FileIds, Fingerprinter, IdHorizon, Identity, Ids, Known, Selection,
+    EqualRows, FileIds, Findings, Fingerprinter, IdHorizon, IdKind, Identity, Known, Search,
+    Selection, Sought,
 };
 use stratum_model::{
     Entry, Extent, Kind, Lineage, ObjectName, Part, Signal, SnapshotNumber, Tenant, TimeRange,
@@ -74,9 +75,11 @@ impl Worker {
                 ));
             }
             // The commit must be right without asking first, and whoever holds its ids.
-            let (mut known, mut asked_after) = (Known::default(), None);
+            let (mut known, mut asked_after, history) =
+                (Known::default(), None, self.catalog.history());
+            let all = Selection::of_new(&identities(&requests)).ids;
             if always_asks || was_refused || universe.chance(0.5) {
-                let (ids, history) = (select(&requests, &known.stored).ids, self.catalog.history());
+                let ids = Identity::question(&identities(&requests), &all);
                 // A real ingester records the version in the name, which it chose just now.
                 asked_after = (name.as_ref().map(|it| it.began)).or(self
                     .catalog
@@ -87,14 +90,14 @@ impl Worker {
                     .catalog
                     .hold(holder.clone(), ids, Duration::from_secs(4))
                     .await?;
-                for request in requests
-                    .iter_mut()
-                    .filter(|it| known.receipt(&it.0).is_none())
-                {
-                    self.find_rows(request, &known, history).await?;
-                }
             }
-            for request in requests.extract_if(.., |it| known.receipt(&it.0).is_some()) {
+            let mut gains = requests
+                .iter_mut()
+                .map(|it| it.0.take_further_ids(&known.stored, &all, &[]));
+            if gains.any(|it| it.expect("it is small")) {
+                continue;
+            }
+            for request in requests.extract_if(.., |it| known.covers(&it.0)) {
                 universe.note("stored request");
                 self.acknowledge(&request);
             }
@@ -105,9 +108,21 @@ impl Worker {
             if requests.is_empty() {
                 return Ok(false);
             }
+            let selection = self.select(&requests, &known, history).await?;
+            if selection.is_empty() {
+                universe.note("stored request");
+                requests.iter().for_each(|it| self.acknowledge(it));
+                return Ok(false);
+            }
             uploaded.extend(name.clone());
             let (outcome, had_rows) = self
-                .commit(&requests, &known, name, asked_after, &mut refused)
+                .commit(
+                    (&requests, selection),
+                    known.horizon,
+                    name,
+                    asked_after,
+                    &mut refused,
+                )
                 .await?;
             match outcome {
                 CommitOutcome::Committed(_) => {
@@ -135,47 +150,98 @@ impl Worker {
     }
 
     /// As an ingester's `row_finder`.
+    async fn select(
+        &self,
+        requests: &[Request],
+        known: &Known,
+        history: Option<Revision>,
+    ) -> Result<Selection> {
+        let mut findings = vec![Findings::default(); requests.len()];
+        loop {
+            let all = izip!(requests, &findings).map(|it| (&it.0.0, it.1));
+            match Selection::of(&all.collect_vec(), known, &[]) {
+                Ok(selection) => {
+                    let by_batch = Selection::of_new(&identities(requests)).kept_rows;
+                    let is_known_by_rows =
+                        |(request, kept, by_batch): (&Request, &Option<Vec<bool>>, Option<_>)| {
+                            let parts = request
+                                .0
+                                .parts
+                                .iter()
+                                .filter(|it| known.stored[it.kind].contains(it.id));
+                            let has_id = |row| parts.clone().any(|it| it.rows.contains(&row));
+                            let mut rows = (0..).zip(kept.iter().flatten());
+                            by_batch.is_none()
+                                && rows.any(|(row, is_kept)| !is_kept && !has_id(row))
+                        };
+                    if izip!(requests, &selection.kept_rows, by_batch).any(is_known_by_rows) {
+                        self.universe.note("retry known only by rows");
+                    }
+                    return Ok(selection);
+                }
+                Err(searches) => {
+                    let ids = requests.iter().flat_map(|it| &it.0.parts).map(|it| it.id);
+                    let is_new = known.stored.is_empty() && ids.collect_vec().iter().all_unique();
+                    let is_late = requests.iter().any(|it| known.calls_for_a_search(&it.0));
+                    assert!(!is_new || is_late, "rows are read for new records");
+                    for (request, findings, search) in
+                        izip!(requests, &mut findings, searches).filter(|it| !it.2.is_empty())
+                    {
+                        self.find_rows(request, findings, search, (known.horizon, history))
+                            .await?;
+                    }
+                }
+            }
+        }
+    }
+
     async fn find_rows(
         &self,
-        (identity, rows): &mut Request,
-        known @ &Known {
-            ref stored,
-            horizon,
-            ..
-        }: &Known,
-        history: Option<Revision>,
+        (identity, rows): &Request,
+        findings: &mut Findings,
+        Search { probes, .. }: Search,
+        (horizon, history): (IdHorizon, Option<Revision>),
     ) -> Result<()> {
         let (tenant, signal) = (Tenant::default(), Signal::Logs);
-        let late = identity.rows_to_find(known).into_iter();
-        let late = late.map(|at| (at, rows[at as usize])).collect_vec();
-        if late.is_empty() {
-            return Ok(());
-        }
         if identity.has_dropped_rows(horizon) {
             return Err(CatalogError::unavailable("it has expired meanwhile"));
         }
-        let only_counts = identity.late_rows(horizon).is_empty();
-        let note = |event| {
-            self.universe.note(if only_counts {
-                "count of a repeated log"
-            } else {
-                event
-            })
-        };
-        let times = late.iter().map(|it| it.1.time).collect_vec();
-        let mut fingerprinter = Fingerprinter::new(&tenant, signal);
-        let late = late
+        if probes.is_empty() {
+            // Its gaps count as too many to read, so that no match is certain by them.
+            findings.give_up_gaps();
+            return Ok(());
+        }
+        let newest = probes
             .iter()
-            .map(|it| (it.0, it.1.fingerprint(&mut fingerprinter)));
-        let late = late.collect_vec();
+            .map(|it| it.depth.newest_version(horizon))
+            .max()
+            .flatten();
+        let gone_before = horizon.expired.before.max(horizon.lost.before);
+        let note = |event| {
+            self.universe
+                .note(match probes.iter().all(|it| it.time >= gone_before) {
+                    true => "count of a cut retry",
+                    false => event,
+                })
+        };
+        let times = probes.iter().map(|it| it.time).collect_vec();
+        let (mut fingerprinter, key) = (
+            Fingerprinter::new(&tenant, signal),
+            identity.delivery_of_key(),
+        );
+        let sought = Vec::from_iter(probes.iter().map(|it| {
+            let row = rows[it.row as usize];
+            let fingerprint = |delivery| Row { delivery, ..row }.fingerprint(&mut fingerprinter);
+            Sought::new(it.row, row.delivery, key, || row.content(), fingerprint)
+        }));
         let range = RowRange {
             tenant,
             signal,
             times: TimeRanges::of_times(times.clone()),
             services: Vec::new(),
-            stored_by: Some(identity.newest_version_to_read(known)),
+            stored_by: Some(newest.unwrap_or_default()),
         };
-        let mut equal = EqualRows::of(late.iter().map(|it| it.1));
+        let mut equal = EqualRows::of(&sought);
         let files = self.catalog.files_overlapping(range, history).await?;
         let reads = files
             .iter()
@@ -191,14 +257,11 @@ impl Worker {
             let purged = self.universe.oracle.lock().purge(&file.object).rows.clone();
             for row in purged.iter().filter(|row| times.contains(&row.time)) {
                 note("read of tombstones");
-                equal.add(row.fingerprint(&mut fingerprinter));
+                let tombstone = row.fingerprint(&mut fingerprinter).with_link(None);
+                equal.add_purged(tombstone, row.content());
             }
         }
-        let by_ids = Selection::of(&[identity], stored).kept_rows;
-        equal.note_in(identity, &late, horizon);
-        if Selection::of(&[identity], stored).kept_rows != by_ids {
-            note("retry known only by rows");
-        }
+        equal.note_in(findings, identity, &probes, &sought);
         Ok(())
     }
 
@@ -221,7 +284,8 @@ impl Worker {
         for _ in 0..universe.roll(1..4) {
             let senders = &mut self.clients.lock().senders;
             let request = senders.next_request(universe, universe.true_time());
-            let (identity, rows) = request.decode(universe, clock.now);
+            let has_links = self.catalog.level() >= crate::Level::IDS_IN_ROWS;
+            let (identity, rows) = request.decode(universe, clock.now, has_links);
             if request.oldest().is_none_or(|time| time >= oldest_accepted) {
                 batch.push((identity, rows));
             }
@@ -232,26 +296,29 @@ impl Worker {
     /// Also tells whether any rows were left to make a file of.
     async fn commit(
         &self,
-        requests: &[Request],
-        Known {
-            stored, horizon, ..
-        }: &Known,
+        (requests, selection): (&[Request], Selection),
+        horizon: IdHorizon,
         name: Option<ObjectName>,
         asked_after: Option<Version>,
         refused: &mut Vec<ObjectName>,
     ) -> Result<(CommitOutcome, bool)> {
-        let identities: Vec<_> = requests.iter().map(|it| &it.0).collect();
-        let selection = select(requests, stored);
-        let file_ids = FileIds::of(&identities, &selection, asked_after);
+        let file_ids = FileIds::of(&identities(requests), &selection, asked_after);
         let lineage = Lineage {
             replaces: refused.clone(),
             ids: stratum_wire::encode(&file_ids).into(),
             ..Lineage::default()
         };
-        self.note_rejections(requests, &selection, *horizon);
+        self.note_rejections(requests, &selection, horizon);
         let Selection { ids, kept_rows, .. } = selection;
-        if ids.iter().any(|(kind, id)| stored[kind].contains(id)) {
-            self.universe.note("receipt revised");
+        let is_second_try = |it: &Request| {
+            it.0.has_holes()
+                && it
+                    .0
+                    .request
+                    .is_some_and(|id| !ids[IdKind::Request].contains(id))
+        };
+        if requests.iter().any(is_second_try) {
+            self.universe.note("places taken");
         }
         let mut rows = Vec::new();
         for ((_, all), kept) in requests.iter().zip(kept_rows) {
@@ -303,7 +370,8 @@ impl Worker {
     }
 
     /// Rows forget their neighbours. So once their ids are lost, a new line that equals one of them passes for
-    /// a retry if it is a whole block, or the line beside it does too. That is allowed only if the reply counts it.
+    /// a retry if it is a whole block, or the line beside it does too. So does any that equals a
+    /// purged row. That is allowed only if the reply counts it.
     fn note_rejections(&self, requests: &[Request], selection: &Selection, horizon: IdHorizon) {
         let times = TimeRange::until(horizon.lost.before - 1);
         let mut oracle = self.universe.oracle.lock();
@@ -318,7 +386,20 @@ impl Worker {
             let new = (runs.flatten().map(|it| it.0))
                 .filter(|it| times.contains(it.time) && !oracle.has_stored(it.event))
                 .filter(|it| oracle.has_line_like(it));
-            let new = new.map(|it| it.event).unique().collect_vec();
+            let purged = oracle
+                .purges
+                .iter()
+                .flat_map(|it| it.all.values())
+                .flat_map(|it| &it.rows);
+            let like_purged = (fates.iter().filter(|it| !it.1).map(|it| it.0)).filter(|it| {
+                !oracle.has_stored(it.event)
+                    && purged.clone().any(|row| row.content() == it.content())
+            });
+            let new = new
+                .chain(like_purged)
+                .map(|it| it.event)
+                .unique()
+                .collect_vec();
             if new.len() <= equal_rows as usize {
                 oracle.rejected_events.extend(new);
             }
@@ -528,6 +609,6 @@ impl Worker {
     }
 }
 
-fn select(requests: &[Request], stored: &Ids) -> Selection {
-    Selection::of(&requests.iter().map(|it| &it.0).collect::<Vec<_>>(), stored)
+fn identities(requests: &[Request]) -> Vec<&Identity> {
+    requests.iter().map(|it| &it.0).collect()
 }

@@ -6,8 +6,7 @@
 use itertools::{EitherOrBoth, Itertools};
 use stratum_model::{Delivery, MINUTE, Nanos, TimeRange};
 
-use super::EqualRow;
-use crate::Identity;
+use crate::{Findings, Identity};
 
 /// The rows between neighbours that lie further apart are not read.
 const GAP_MAX: Nanos = MINUTE;
@@ -55,60 +54,56 @@ impl BlockTimes {
         }
     }
 
-    /// Tells a `request` in which of its gaps the stored block has no row that the request lacks.
-    pub fn note_in(&mut self, request: &mut Identity) {
+    /// Notes in which of its gaps the stored block has no row that the `request` lacks.
+    pub fn note_in(&mut self, findings: &mut Findings, request: &Identity) {
         self.rows.sort_unstable();
-        let equal = request.equal_rows.iter();
-        let own =
-            equal.filter_map(|it| Some((it.stored_block?, request.rows[it.row as usize].time)));
+        let equal = std::iter::zip(&findings.rows, &request.rows);
+        let own = equal.filter_map(|(found, row)| Some((found.stored_block?, row.time)));
         let both = (self.rows.iter().copied()).merge_join_by(own.sorted_unstable(), Ord::cmp);
         let lacked = both.filter_map(EitherOrBoth::just_left).collect_vec();
-        let verdict = |gap: Gap| {
+        for gap in request.gaps_to_check(findings) {
             let next = lacked.get(lacked.partition_point(|it| *it < (gap.block, gap.times.min)));
             let is_closed = next.is_none_or(|it| *it > (gap.block, gap.times.max));
-            (gap.row, gap.is_of_block, is_closed)
-        };
-        for (row, is_of_block, is_closed) in request.gaps_to_check().map(verdict).collect_vec() {
-            let at = request.equal_rows.partition_point(|it| it.row < row);
-            match is_of_block {
-                true => request.equal_rows[at].fills_its_times = is_closed,
-                false => request.equal_rows[at].follows_last = Some(is_closed),
+            match gap.is_of_block {
+                true => findings.rows[gap.row as usize].fills_its_times = is_closed,
+                false => findings.rows[gap.row as usize].follows_last = Some(is_closed),
             }
         }
+        findings.has_gaps = true;
     }
 }
 
 impl Identity {
-    /// Those on which it depends whether a piece of a stored block is certain, in order. No two
-    /// have the same row.
-    pub fn gaps_to_check(&self) -> impl Iterator<Item = Gap> {
-        self.blocks().flat_map(|block| {
-            let place = |row| self.equal_rows.partition_point(|it| it.row < row);
-            let equal = &self.equal_rows[place(block.rows.start)..place(block.rows.end)];
-            let has_twins = || {
-                let hashes = equal.iter().map(|it| it.hash).sorted_unstable();
-                hashes.tuple_windows().any(|(a, b)| a == b)
-            };
-            let is_whole = equal.len() == block.rows.len() && equal.len() > 1 && !has_twins();
-            let whole = is_whole.then(|| self.gap_of(equal, block.rows.start, true));
-            let pairs = (equal.windows(2))
-                .filter(|it| it[0].row + 1 == it[1].row || self.has_idempotency_key);
-            let pairs = pairs.filter_map(|it| self.gap_of(it, it[1].row, false));
-            whole.flatten().into_iter().chain(pairs)
-        })
+    /// Those on which it depends whether a piece of a stored block is certain, in order. No two have the same row.
+    pub fn gaps_to_check(&self, findings: &Findings) -> Vec<Gap> {
+        let mut gaps = Vec::new();
+        for block in self.blocks() {
+            let equal = Vec::from_iter(block.range().filter(|&at| findings.of(at).copies > 0));
+            if equal.len() == block.rows.len()
+                && equal.len() > 1
+                && !self.has_twins_in(block.range())
+            {
+                gaps.extend(self.gap_of(findings, &equal, true));
+            }
+            let pairs =
+                (equal.windows(2)).filter(|it| it[0] + 1 == it[1] || self.has_idempotency_key);
+            gaps.extend(pairs.filter_map(|it| self.gap_of(findings, it, false)));
+        }
+        gaps
     }
 
-    fn gap_of(&self, equal: &[EqualRow], row: u32, is_of_block: bool) -> Option<Gap> {
-        let block = equal[0].stored_block?;
-        let rows = equal.iter().map(|it| &self.rows[it.row as usize]);
+    fn gap_of(&self, findings: &Findings, equal: &[usize], is_of_block: bool) -> Option<Gap> {
+        let block = findings.of(equal[0]).stored_block?;
+        let rows = equal.iter().map(|&at| &self.rows[at]);
         let times = rows.clone().map(|it| it.time);
         let (min, max) = times.clone().minmax().into_option()?;
+        let mut found = equal.iter().map(|&at| findings.of(at));
         let is_gap = (is_of_block || times.is_sorted())
             && max.saturating_sub(min) <= GAP_MAX
             && rows.clone().any(|it| !it.names_itself)
-            && (equal.iter()).all(|it| it.stored_block == Some(block) && !it.is_of_same_block);
+            && found.all(|it| it.stored_block == Some(block) && !it.is_of_same_block);
         is_gap.then_some(Gap {
-            row,
+            row: equal[usize::from(!is_of_block)] as u32,
             times: TimeRange { min, max },
             block,
             is_of_block,

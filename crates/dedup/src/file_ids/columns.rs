@@ -13,7 +13,7 @@ use crate::{
     set::{join_hashes, split_hashes, steps, sums},
 };
 
-/// A request's parts, after its own id as if that were a block's. Their groups and families are not kept.
+/// A request's parts, after its own id as if that were a block's. Their families are not kept.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Parts(pub Vec<Part>);
 convert!(Parts as PartColumns, Parts::to_columns, Parts::from_columns);
@@ -45,8 +45,10 @@ impl Parts {
         {
             shapes.push(match shape {
                 Shape::Named | Shape::Place { .. } => 0,
-                Shape::Pair => 1,
-                Shape::Count { .. } => unreachable!("a file has counts only among its added ids"),
+                Shape::Pair | Shape::Half(_) => 1,
+                Shape::RejectedPair { .. } | Shape::Tie { .. } | Shape::Mark => {
+                    unreachable!("a file keeps those apart")
+                }
                 Shape::Block { refused_before } => 2 + refused_before,
                 Shape::Sorted => {
                     sorted.push((shapes.len() - 1, *id));
@@ -96,7 +98,6 @@ impl Parts {
                 kind,
                 id,
                 shape,
-                group: 0,
                 rows: start as u32..end as u32,
                 is_short_lived: false,
             };

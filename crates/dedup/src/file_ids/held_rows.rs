@@ -108,6 +108,10 @@ impl HeldRows {
             number.is_some()
         });
         ledger.show_distinct(matches);
+        // Its commit has spent a stored copy on each row that it left out.
+        for row in (0..held.len()).filter(|&row| !request.is_kept(row)) {
+            ledger.claim_own_copy(row, Fate::Retry);
+        }
         let fates = std::iter::zip(ledger.settle(0..held.len()), held);
         fates
             .map(|(fate, held)| held.filter(|_| fate != Fate::Kept))

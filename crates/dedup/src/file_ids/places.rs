@@ -9,7 +9,7 @@ use itertools::Itertools;
 
 use super::RequestIds;
 use crate::{
-    Id, IdKind, Ids, Part, Shape,
+    Id, IdKind, Part, Shape,
     evidence::{has_identity, runs_of, spare_surplus},
     ledger::{Fate, Ledger},
 };
@@ -27,27 +27,16 @@ impl RequestIds {
         (start..end).map(move |row| {
             let refused = match shape {
                 Shape::Sorted => return (row, self.ranks_under(part)[row] as usize),
-                Shape::Named | Shape::Pair | Shape::Place { .. } | Shape::Count { .. } => 0,
                 Shape::Block { .. } if part.kind == IdKind::Request => refused_up_to(row),
                 Shape::Block { refused_before } => {
                     // No more than the request has, whatever a damaged file says.
                     (refused_before as usize).min(self.refused.len()) + refused_up_to(row)
                         - refused_up_to(start)
                 }
+                _ => 0,
             };
             (row, first + row - start + refused)
         })
-    }
-
-    /// For each row, whether it is a repeat as far as the `stored` ids alone show.
-    pub(super) fn rows_left_out_by(&self, stored: &Ids) -> Vec<bool> {
-        let is_known = |part: &Part| stored[part.kind].contains(part.id);
-        let mut ledger = self.claim_matches(is_known, |_, _, _| true);
-        ledger.show_pairs(&self.pairs(is_known), |row| {
-            self.details.0[row].names_itself
-        });
-        let fates = ledger.settle(0..self.rows as usize);
-        fates.into_iter().map(|it| it != Fate::Kept).collect()
     }
 
     /// The rows of each pair that `is_known`, in order.
@@ -86,7 +75,7 @@ impl RequestIds {
                 }
             }
         }
-        spare_surplus(&mut is_paired, &pairs, &self.twins, &[]);
+        spare_surplus(&mut is_paired, &pairs, &self.twins);
         for row in is_paired.into_iter().positions(|it| it) {
             ledger.claim(row, Fate::Retry);
         }

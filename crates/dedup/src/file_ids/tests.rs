@@ -3,15 +3,16 @@ use stratum_model::{Signal, Tenant};
 use super::*;
 use crate::{
     IdentityBuilder,
+    decide::tests::Store,
     record_ids::tests::{identity, identity_in},
 };
 
 /// Each file is a request, and what was stored when it was flushed. Its repeats are marked `-`.
 fn check(files: &[(&str, &str)], expected: &[&str]) {
     let files = files.iter().map(|(request, stored)| {
-        let stored = Selection::of(&[&identity(stored)], &Ids::default()).ids;
-        let requests = [&identity(request)];
-        let file = FileIds::of(&requests, &Selection::of(&requests, &stored), None);
+        let mut store = Store::default();
+        store.upload(&[stored]);
+        let file = store.upload(&[request]);
         assert_eq!(
             stratum_wire::decode(&stratum_wire::encode(&file)).as_ref(),
             Ok(&file)
@@ -38,7 +39,7 @@ fn a_repeat_is_known_by_its_request_its_block_or_a_neighbour() {
 }
 
 fn file_of(request: &Identity) -> FileIds {
-    let selection = Selection::of(&[request], &Ids::default());
+    let selection = Selection::of_new(&[request]);
     FileIds::of(&[request], &selection, None)
 }
 
@@ -132,20 +133,19 @@ fn whatever_the_order_of_its_tries_a_recovery_keeps_each_record_of_a_block_once(
         });
         let rows = order.iter().filter(|it| accepted.contains(&it.1));
         let rows = rows.map(|it| it.0).collect_vec();
-        (identity(&{ text }.join(" ")), rows)
+        ({ text }.join(" "), rows)
     });
     let tries = tries.collect_vec();
     for (first, second, knows) in itertools::iproduct!(&tries, &tries, [false, true]) {
-        let (mut stored, mut files, mut rows) = (Ids::default(), Vec::new(), Vec::new());
+        let (mut store, mut files, mut rows) = (Store::default(), Vec::new(), Vec::new());
         for (request, bodies) in [first, second] {
-            let selection = Selection::of(&[request], &stored);
-            let file = FileIds::of(&[request], &selection, None);
+            let file = store.upload(&[request]);
             let kept = (0..bodies.len()).filter(|&row| file.requests[0].is_kept(row));
             rows.push(kept.map(|row| bodies[row]).collect_vec());
             assert!(file.fits(rows[files.len()].len() as u64));
             files.push(file);
-            if knows {
-                stored = Ids::clone(&selection.ids);
+            if !knows {
+                store = Store::default();
             }
         }
         let sent = first.1.iter().chain(&second.1).copied().sorted().dedup();
@@ -165,7 +165,7 @@ fn whatever_the_order_of_its_tries_a_recovery_keeps_each_record_of_a_block_once(
 #[test]
 fn a_file_whose_ranks_are_damaged_does_not_fit() {
     let requests = [&identity("c@1003 b@1002 a@1001")];
-    let mut file = FileIds::of(&requests, &Selection::of(&requests, &Ids::default()), None);
+    let mut file = FileIds::of(&requests, &Selection::of_new(&requests), None);
     for (ranks, fits) in [
         (&[2, 1, 0][..], true),
         (&[2, 1], false),
@@ -186,11 +186,9 @@ fn a_row_of_a_piece_is_not_repeated_by_two_equal_rows_of_its_block() {
 /// The block's file lacks its last `a`, since the piece was stored. It is ranked first all the same.
 #[test]
 fn a_recovery_keeps_all_the_equal_lines_of_a_block_beside_its_piece() {
-    let (piece, block) = (identity("a@1 a@1 c@2"), identity("a@1 a@1 a@1 c@2"));
-    let first = Selection::of(&[&piece], &Ids::default());
-    let second = Selection::of(&[&block], &first.ids);
-    let files = [(&block, &second), (&piece, &first)];
-    let files = files.map(|(request, selection)| FileIds::of(&[request], selection, None));
+    let mut store = Store::default();
+    let mut files = ["a@1 a@1 c@2", "a@1 a@1 a@1 c@2"].map(|it| store.upload(&[it]));
+    files.reverse();
     let mut held = HeldRows::of_ids_in(&files, Nanos::MIN);
     let repeats = files.iter().flat_map(|file| held.add(file));
     let kept = repeats.filter(|is_repeat| !is_repeat).count();
@@ -207,13 +205,6 @@ fn a_recovery_counts_the_rows_that_lie_under_pairs_and_not_the_pairs() {
         &[("b@2 span@1", ""), ("span@1 b@2 span@1", "")],
         &["++", "--+"],
     );
-}
-
-#[test]
-fn an_adopted_upload_loses_no_more_copies_of_a_log_than_ids_show() {
-    let stored = Selection::of(&[&identity("a@1 e@5 d@4 | a@1 e@5 b@2")], &Ids::default()).ids;
-    let left_out = file_of(&identity("e@5 d@4 e@5 b@2")).leave_out(&stored);
-    assert_eq!(left_out, [true, true, false, true]);
 }
 
 #[test]
@@ -254,7 +245,7 @@ fn a_legacy_file_repeats_only_the_rows_that_a_stored_file_holds_under_legacy_ids
 }
 
 #[test]
-fn two_tries_in_one_file_have_the_receipts_that_their_commit_stored() {
+fn two_tries_in_one_file_have_the_ids_that_their_commit_stored() {
     let tries = ["!a@1 b@2 c@3", "a@1 b@2 c@3!", "!a@1 b@2 c@3!"].map(identity);
     let reordered = [
         "!a@1001 b@1002 c@1003",
@@ -263,23 +254,24 @@ fn two_tries_in_one_file_have_the_receipts_that_their_commit_stored() {
     ]
     .map(identity);
     for requests in tries.iter().chain(&reordered).permutations(2) {
-        let selection = Selection::of(&requests, &Ids::default());
-        let ids = FileIds::of(&requests, &selection, None).to_ids();
-        assert_eq!(ids, *selection.ids);
+        let selection = Selection::of_new(&requests);
+        let file = FileIds::of(&requests, &selection, None);
+        assert!(file.to_ids().iter().eq(selection.ids.iter()));
+        assert_eq!(file.into_added(), *selection.ids);
     }
 }
 
 #[test]
 fn a_request_is_forgotten_if_a_row_of_it_is_left_out() {
-    let requests = ["a@1 | b@2", "c@3 d@4", "e@5"].map(identity);
-    let stored = Selection::of(&[&identity("a@1")], &Ids::default()).ids;
-    let selection = Selection::of(&requests.each_ref(), &stored);
+    let (texts, mut store) = (["a@1 | b@2", "c@3 d@4", "e@5"], Store::default());
+    store.upload(&["a@1"]);
     for (row, forgotten) in [(0, 0), (1, 1), (2, 1), (3, 2)] {
-        let mut file = FileIds::of(&requests.each_ref(), &selection, None);
+        let mut file = store.clone().upload(&texts);
         file.forget_requests(|it| it == row);
         let ids = file.to_ids();
-        let is_gone = |it: &Identity| !ids[IdKind::Request].contains(it.request.unwrap());
-        assert!(requests.iter().positions(is_gone).eq([forgotten]));
+        let is_gone = |it: &RequestIds| !ids[IdKind::Request].contains(it.ids.0[0].id);
+        let all = store.clone().upload(&texts).requests;
+        assert!(all.iter().positions(is_gone).eq([forgotten]));
     }
 }
 
@@ -287,8 +279,8 @@ fn a_request_is_forgotten_if_a_row_of_it_is_left_out() {
 fn a_row_is_under_a_stored_id_only_if_the_stored_try_had_it() {
     let check = |request, stored, expected: &str| {
         let requests = [&identity(request)];
-        let file = FileIds::of(&requests, &Selection::of(&requests, &Ids::default()), None);
-        let stored = Selection::of(&[&identity(stored)], &Ids::default()).ids;
+        let file = FileIds::of(&requests, &Selection::of_new(&requests), None);
+        let stored = Selection::of_new(&[&identity(stored)]).ids;
         let mark = |is_stored| if is_stored { '-' } else { '+' };
         let marks = String::from_iter(file.rows_under(&stored).into_iter().map(mark));
         assert_eq!(marks, expected, "{request}");
@@ -312,14 +304,10 @@ fn a_recovery_keeps_as_many_equal_lines_as_either_block_has() {
     let kinds = ["a@1001", "b@1002", "c@1003"];
     let of_length = |length| (0..length).map(|_| kinds).multi_cartesian_product();
     let blocks = (3..=5).flat_map(of_length).step_by(2);
-    let blocks = blocks.map(|it| (identity(&it.join(" ")), it)).collect_vec();
+    let blocks = blocks.map(|it| (it.join(" "), it)).collect_vec();
     for (first, second) in blocks.iter().cartesian_product(&blocks) {
-        let mut stored = Ids::default();
-        let files = [first, second].map(|(request, _)| {
-            let selection = Selection::of(&[request], &stored);
-            stored = Ids::clone(&selection.ids);
-            FileIds::of(&[request], &selection, None)
-        });
+        let mut store = Store::default();
+        let files = [first, second].map(|it| store.upload(&[&it.0]));
         for order in [[0, 1], [1, 0]] {
             let (mut held, mut kept) = (HeldRows::of_ids_in(&files, Nanos::MIN), Vec::new());
             for at in order {
@@ -339,13 +327,4 @@ fn a_recovery_keeps_as_many_equal_lines_as_either_block_has() {
             }
         }
     }
-}
-
-#[test]
-fn the_id_of_a_count_does_not_make_up_for_one_that_was_stored() {
-    let stored = Selection::of(&[&identity("uid@2")], &Ids::default()).ids;
-    let request = identity("a@1 x@0 x@0 | uid@2");
-    let selection = Selection::of(&[&request], &stored);
-    let file = FileIds::of(&[&request], &selection, None);
-    assert_eq!(file.into_added(), *selection.ids);
 }

@@ -61,6 +61,14 @@ impl Block {
         capacity_bytes(&self.rows) + capacity_bytes(&self.records) + self.aliases.memory_bytes()
     }
 
+    /// For each record, the number of its row, or of the next row if it is rejected.
+    pub fn row_numbers(&self, first_row: u32) -> Vec<u32> {
+        let next = |next: &mut u32, it: &Record| {
+            Some(std::mem::replace(next, *next + u32::from(it.is_accepted)))
+        };
+        self.records.iter().scan(first_row, next).collect()
+    }
+
     /// Any other service is chosen by a node, from what may differ between two tries.
     pub fn note_service(&mut self, origin: &Origin) {
         if self.rows.is_empty() {

@@ -6,7 +6,7 @@ use stratum_model::{Log, Nanos, Origin, Rejection, Signal, Span, Tenant};
 
 use super::{
     Block, INSTANCE_KEY, Identity, PARTS_MAX, Part, Record, Shape, TooManyIds, UID_KEY,
-    capacity_bytes, id, keyed, line, pairs, sent_time, value_of,
+    capacity_bytes, id, keyed, line, sent_time, ties, value_of,
 };
 use crate::{
     IdKind,
@@ -27,8 +27,7 @@ pub struct IdentityBuilder {
     /// Of one that vouches for the rest of its request.
     has_block_with_identity: bool,
     all_name_themselves: bool,
-    /// Whether a record was refused for a time that only a parser found in it.
-    pub(super) refused_a_parsed_time: bool,
+    pub(super) ties: ties::Occurrences,
     pub(super) block: Block,
     /// A very large block and all after it, which get their ids only once the request's bytes are freed.
     waiting: Vec<Block>,
@@ -51,39 +50,15 @@ impl IdentityBuilder {
             accepted_records: 0,
             has_block_with_identity: false,
             all_name_themselves: true,
-            refused_a_parsed_time: false,
+            ties: Default::default(),
             block: Block::default(),
             waiting: Vec::new(),
             waiting_bytes: 0,
             keyed: has_idempotency_key.then(keyed::Records::default),
             identity: Identity {
-                request: None,
-                parts: Vec::new(),
-                doubtful_rows: 0,
-                equal_rows: Vec::new(),
-                counted_rows: Vec::new(),
-                copies_in_pieces: Vec::new(),
-                purged_logs: Vec::new(),
-                former_ids: Vec::new(),
-                requires_certainty: false,
                 has_idempotency_key,
                 key_hash,
-                weak_blocks: Vec::new(),
-                rows: Vec::new(),
-                block_ends: Vec::new(),
-                record_hashes: Vec::new(),
-                refused: Vec::new(),
-                ranks: Vec::new(),
-                scattered_pairs: Vec::new(),
-                twins: Vec::new(),
-                repeats: Vec::new(),
-                accepted: Nanos::MIN..=Nanos::MAX,
-                has_holes: false,
-                forgotten_before: Nanos::MIN,
-                dropped_rows: Vec::new(),
-                marks: Vec::new(),
-                arrivals: 0..0,
-                classes: Vec::new(),
+                ..Identity::default()
             },
         }
     }
@@ -93,6 +68,12 @@ impl IdentityBuilder {
     /// purpose, beside new events.
     pub fn require_certainty(&mut self) {
         self.identity.requires_certainty = true;
+    }
+
+    /// For a store whose nodes all count rows. Its logs get [links](Identity::links), so that their pairs may expire, and
+    /// their pairs with rejected neighbours are stored.
+    pub fn link_rows(&mut self) {
+        self.identity.has_links = true;
     }
 
     /// Says of the last log that a parser has made its row, which cannot give back what was sent.
@@ -140,7 +121,7 @@ impl IdentityBuilder {
         };
         row.is_findable = has_time && (block.states_service || row.names_itself);
         if let Some(uid) = uid.filter(|_| !block.states_service && verdict.is_ok()) {
-            self.add_former_id(origin, log, uid, hash);
+            self.add_former_id(origin, log, uid);
         }
         let record = Record {
             hash,
@@ -148,7 +129,7 @@ impl IdentityBuilder {
             has_time,
             is_accepted: verdict.is_ok(),
         };
-        self.add(row, record, verdict);
+        self.add(row, record);
     }
 
     /// `time` is that of its row.
@@ -176,7 +157,7 @@ impl IdentityBuilder {
             has_time: true,
             is_accepted: verdict.is_ok(),
         };
-        self.add(row, record, verdict);
+        self.add(row, record);
     }
 
     /// The next record begins another block, and may have another resource. A request that never
@@ -266,13 +247,18 @@ impl IdentityBuilder {
                 .combine(Tag::Request, self.block_hashes.drain(..));
             self.identity.request = Some(id(IdKind::Request, self.newest, hash as u64, hash));
         }
-        if self.has_holes() {
-            self.identity.add_places()?;
-        }
         if let Some(keyed) = self.keyed {
             keyed.note_repeats(&mut self.identity, &mut self.hasher);
         }
-        self.identity.add_counts(&mut self.hasher);
+        let identity = &mut self.identity;
+        if !identity.refused.is_empty()
+            || (0..identity.rows.len()).any(|at| identity.is_arrival(at))
+        {
+            identity.add_places();
+        }
+        if identity.parts.len() > PARTS_MAX {
+            return Err(TooManyIds);
+        }
         self.identity.parts.shrink_to_fit();
         self.identity.rows.shrink_to_fit();
         self.identity.record_hashes.shrink_to_fit();
@@ -280,19 +266,9 @@ impl IdentityBuilder {
         Ok(self.identity)
     }
 
-    pub(super) fn add(&mut self, mut row: Row, record: Record, verdict: Result<(), Rejection>) {
-        self.refused_a_parsed_time |= row.is_stamped && verdict.is_err();
-        let Self {
-            block, identity, ..
-        } = self;
-        let (oldest, newest) = (*identity.accepted.start(), *identity.accepted.end());
-        match verdict {
-            Ok(()) => self.accepted_records += 1,
-            Err(Rejection::TooOld) => {
-                identity.accepted = oldest.max(row.time.saturating_add(1))..=newest;
-            }
-            Err(_) => identity.accepted = oldest..=newest.min(row.time.saturating_sub(1)),
-        }
+    pub(super) fn add(&mut self, mut row: Row, record: Record) {
+        let block = &mut self.block;
+        self.accepted_records += u32::from(record.is_accepted);
         row.equals_previous = (block.records.last()).is_some_and(|last| last.hash == record.hash);
         block.rows.push(row);
         block.records.push(record);
@@ -315,7 +291,10 @@ impl IdentityBuilder {
             false => has_identity(&block.rows),
         };
         let has_pairs = block_has_identity && !self.identity.requires_certainty;
-        let halves = pairs::halves(&mut self.hasher, block, has_pairs);
+        let further = match has_pairs && !all_name_themselves {
+            true => [self.one_sided_pairs(block), self.ties(block)],
+            false => Default::default(),
+        };
         self.block_hashes.push(hash);
         self.newest = self.newest.max(newest);
         self.has_block_with_identity |= block_has_identity;
@@ -331,11 +310,6 @@ impl IdentityBuilder {
             &block.rows,
             block_has_identity.then_some(hash),
         );
-        let group = if self.identity.has_idempotency_key {
-            0
-        } else {
-            rows.start
-        };
         if !block_has_identity || rows.is_empty() {
             let own = self.identity.rows[rows.start as usize..].iter();
             let unnamed = own.filter(|row| !row.names_itself).count();
@@ -344,7 +318,7 @@ impl IdentityBuilder {
             }
             return match unnamed == rows.len() {
                 true => Ok(()),
-                false => self.add_records(block, halves, rows.start, group),
+                false => self.add_records(block, rows.start),
             };
         }
         if let Some(keyed) = &mut self.keyed {
@@ -358,7 +332,6 @@ impl IdentityBuilder {
             kind: IdKind::Block,
             id: id(IdKind::Block, newest, hash as u64, hash),
             shape,
-            group,
             rows: rows.clone(),
             is_short_lived: false,
         };
@@ -371,7 +344,9 @@ impl IdentityBuilder {
             ranks.resize(rows.start as usize, 0);
             ranks.extend(own_ranks);
         }
-        self.add_records(block, halves, rows.start, group)
+        self.add_records(block, rows.start)?;
+        self.identity.parts.extend(further.into_iter().flatten());
+        Ok(())
     }
 
     /// Makes rows of the block's accepted records, and leaves only those in `block.records`.

@@ -31,10 +31,15 @@ impl IdentityBuilder {
 }
 
 impl Identity {
+    /// That of its rows which need no more than its key.
+    pub fn delivery_of_key(&self) -> Option<Delivery> {
+        self.key_hash.map(Delivery::Key)
+    }
+
     /// `None` if no row has one. `random` must be drawn anew for each request.
     pub fn deliveries(&self, random: u32) -> Option<impl Iterator<Item = Option<Delivery>>> {
         let of_request = Delivery::Request(self.request.map_or(random, |it| it.hash as u32));
-        let of_key = self.key_hash.map(Delivery::Key);
+        let of_key = self.delivery_of_key();
         let mut blocks = self.weak_blocks.iter().peekable();
         let rows = (0..).zip(&self.rows).map(move |(at, row)| {
             while blocks.next_if(|it| it.rows.end <= at).is_some() {}

@@ -1,7 +1,7 @@
 //! The records that a request with a key has in several blocks.
 //!
 //! Whoever gives a key means all of the request, so one stored record may cancel only one of those. Records that
-//! name themselves get an id for each occurrence. Other logs are counted (`selection::added`).
+//! name themselves get an id for each occurrence. Other logs are counted in the stored rows.
 
 use itertools::Itertools;
 
@@ -58,13 +58,12 @@ impl Records {
 }
 
 impl Identity {
-    /// The `repeats` of each record.
-    pub(crate) fn repeated_records(&self) -> impl Iterator<Item = &[(u64, u32)]> {
-        self.repeats.chunk_by(|a, b| a.0 == b.0)
-    }
-
-    /// Those that do not name themselves.
-    pub(crate) fn repeated_logs(&self) -> impl Iterator<Item = &[(u64, u32)]> {
-        (self.repeated_records()).filter(|it| !self.rows[it[0].1 as usize].names_itself)
+    /// For each row, whether it is among the `repeats`. The id of its block cannot tell whose copy of it is stored.
+    pub(crate) fn shared_rows(&self) -> Vec<bool> {
+        let mut is_shared = vec![false; self.rows.len()];
+        self.repeats
+            .iter()
+            .for_each(|it| is_shared[it.1 as usize] = true);
+        is_shared
     }
 }

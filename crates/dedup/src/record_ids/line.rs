@@ -109,7 +109,7 @@ impl IdentityBuilder {
             has_time: false,
             is_accepted: verdict.is_ok(),
         };
-        self.add(row, record, verdict);
+        self.add(row, record);
     }
 
     /// Before the block's rows are added. Its equal logs are numbered, as those with a uid always are.
@@ -118,13 +118,7 @@ impl IdentityBuilder {
             return;
         }
         let identity = &mut self.identity;
-        let first_row = identity.rows.len() as u32;
-        let rows = Vec::from_iter(block.records.iter().scan(first_row, |next, record| {
-            Some(std::mem::replace(
-                next,
-                *next + u32::from(record.is_accepted),
-            ))
-        }));
+        let rows = block.row_numbers(identity.rows.len() as u32);
         let mut occurrences = AHashMap::new();
         for alias in block.aliases.0.drain(..) {
             if let Some(keyed) = &mut self.keyed {
@@ -137,11 +131,6 @@ impl IdentityBuilder {
                 kind,
                 id: id(kind, alias.time, alias.neighbourhood, hash),
                 shape: Shape::Named,
-                group: if identity.has_idempotency_key {
-                    0
-                } else {
-                    first_row
-                },
                 rows: rows[alias.place]..rows[alias.place] + 1,
                 is_short_lived: false,
             });
@@ -151,10 +140,8 @@ impl IdentityBuilder {
 
 #[cfg(test)]
 mod tests {
-    use stratum_model::{Signal, Tenant};
-
     use super::*;
-    use crate::{Ids, Selection};
+    use crate::decide::tests::Store;
 
     fn log(uid: &'static str, time: Nanos, body: &'static str) -> Log<'static> {
         Log {
@@ -170,23 +157,12 @@ mod tests {
         log
     }
 
-    /// Whether each is kept, if they come in turn and only what is asked about is known.
-    fn kept(logs: &[Log]) -> Vec<bool> {
-        let mut stored = Ids::default();
-        let store = |log: &Log| {
-            let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
-            builder.add_log(&Origin::default(), log, log.time.max(1), Ok(()));
-            let requests = [&builder.finish().unwrap()];
-            let asked = Selection::of(&requests, &Ids::default()).ids;
-            let known = Ids::from_fn(|kind| {
-                let items = stored[kind].iter();
-                items.filter(|it| asked[kind].contains(it.0)).collect()
-            });
-            let selection = Selection::of(&requests, &known);
-            stored = Ids::from_fn(|kind| stored[kind].merged(&selection.ids[kind]));
-            selection.kept_rows[0].is_none()
-        };
-        logs.iter().map(store).collect()
+    /// Whether each is kept, if they come in turn.
+    fn kept(logs: &[Log<'static>]) -> Vec<bool> {
+        let mut store = Store::default();
+        logs.iter()
+            .map(|it| store.send_log(it.clone()) == "+")
+            .collect()
     }
 
     #[test]

@@ -1,44 +1,28 @@
-//! The ids within a block: of records that name themselves, of pairs of neighbours, and of the halves
-//! of pairs.
+//! The ids within a block: of records that name themselves, of pairs of neighbours, and of the
+//! pairs of which one try may reject one record and the next accept both.
 
-use ahash::AHashMap;
+use ahash::{AHashMap, AHashSet};
 use stratum_model::MINUTE;
 
-use super::{Block, Identity, IdentityBuilder, PARTS_MAX, Part, Record, Shape, TooManyIds, id};
-use crate::{
-    Id, IdKind,
-    digest::{Hasher, Tag},
-    evidence::Row,
+use super::{
+    Block, Identity, IdentityBuilder, Neighbour, PARTS_MAX, Part, Record, Shape, Side, TooManyIds,
+    id,
 };
+use crate::{Id, IdKind, digest::Tag, evidence::Row};
 
 /// Neighbours that are no further apart get no halves, which spares nearly all logs two more ids. If
 /// only one of them is refused, the other is within this time of being refused too.
 const NEAR: u64 = MINUTE as u64;
 
-/// For each accepted log of `block` with a neighbour that is far from it in time: its place among
-/// the accepted records, and the id of its half of that pair. No verdict changes that id.
-pub(super) fn halves(hasher: &mut Hasher, block: &Block, has_identity: bool) -> Vec<(usize, Id)> {
-    let (Block { rows, records, .. }, mut halves) = (block, Vec::new());
-    let mut accepted_before = 0;
-    for last in (1..records.len()).take_while(|_| has_identity) {
-        let pair = [last - 1, last];
-        let places =
-            [0, records[last - 1].is_accepted.into()].map(|it: usize| accepted_before + it);
-        accepted_before = places[1];
-        if rows[last].time.abs_diff(rows[last - 1].time) <= NEAR
-            || pair.iter().any(|&at| !records[at].has_time)
-        {
-            continue;
-        }
-        for (side, at) in pair.into_iter().enumerate() {
-            if records[at].is_accepted && !rows[at].names_itself {
-                let words = [records[last - 1].hash, records[last].hash, side as u128];
-                let hash = hasher.combine(Tag::HalfPair, words);
-                halves.push((places[side], Id::new(IdKind::Record, rows[at].time, hash)));
-            }
-        }
-    }
-    halves
+/// The kind and the id of one record or of two, whose `hash` is that of all of them.
+fn id_of(records: &[Record], rows: &[Row], hash: u128) -> (IdKind, Id) {
+    let times = std::iter::zip(records, rows).filter(|(record, _)| record.has_time);
+    let kind = match records.iter().all(|record| record.has_time) {
+        true => IdKind::Record,
+        false => IdKind::Block,
+    };
+    let newest = times.map(|(_, row)| row.time).max();
+    (kind, id(kind, newest, records[0].neighbourhood, hash))
 }
 
 /// For each log without a uid that equals an earlier one of `records`: the place of the first such
@@ -58,20 +42,79 @@ fn later_copies(records: &[Record], rows: &[Row]) -> Vec<(u32, u32)> {
 }
 
 impl IdentityBuilder {
+    /// For a `block` with pairs, before its rows are added: the halves of its logs' pairs, and their pairs with rejected
+    /// neighbours. One that is too large for these gets none.
+    pub(super) fn one_sided_pairs(&mut self, block: &Block) -> Vec<Part> {
+        let (Block { rows, records, .. }, identity) = (block, &mut self.identity);
+        let (mut parts, mut seen) = (Vec::new(), AHashSet::new());
+        let mut next_row = identity.rows.len() as u32;
+        for last in 1..records.len() {
+            let (pair, of_pair) = (&records[last - 1..=last], &rows[last - 1..=last]);
+            let first_row = next_row;
+            next_row += u32::from(pair[0].is_accepted);
+            let is_far = of_pair[0].time.abs_diff(of_pair[1].time) > NEAR
+                && pair.iter().all(|it| it.has_time);
+            for (own, side, row) in [(0, Side::After, first_row), (1, Side::Before, next_row)] {
+                let (other, log) = (pair[1 - own], of_pair[own]);
+                if !pair[own].is_accepted
+                    || log.names_itself
+                    || log.is_stamped
+                    || other.is_accepted && !is_far
+                {
+                    continue;
+                }
+                let mut add = |(kind, id), shape| {
+                    let (rows, is_short_lived) = (row..row + 1, false);
+                    parts.extend(seen.insert(id).then_some(Part {
+                        kind,
+                        id,
+                        shape,
+                        rows,
+                        is_short_lived,
+                    }));
+                };
+                if is_far {
+                    let hash = (self.hasher)
+                        .combine(Tag::HalfPair, [pair[0].hash, pair[1].hash, own as u128]);
+                    add(
+                        (IdKind::Record, Id::new(IdKind::Record, log.time, hash)),
+                        Shape::Half(side),
+                    );
+                }
+                if !other.is_accepted {
+                    let hash = self.hasher.combine(Tag::Pair, [pair[0].hash, pair[1].hash]);
+                    // A node that does not count rows would take the rejected log for stored.
+                    let is_written = identity.has_links && !is_far;
+                    add(
+                        id_of(pair, of_pair, hash),
+                        Shape::RejectedPair { side, is_written },
+                    );
+                    let (hash, record) = (other.hash as u64, of_pair[1 - own]);
+                    (identity.rejected_neighbours).push((
+                        row,
+                        side,
+                        Neighbour {
+                            hash,
+                            record,
+                            row: None,
+                        },
+                    ));
+                }
+            }
+        }
+        let has_room = identity.parts.len() + parts.len() + 2 * records.len() <= PARTS_MAX;
+        if has_room { parts } else { Vec::new() }
+    }
+
     /// Gives ids to those records of a `block` that name themselves, and to the other pairs.
-    pub(super) fn add_records(
-        &mut self,
-        block: &Block,
-        mut halves: Vec<(usize, Id)>,
-        first_row: u32,
-        group: u32,
-    ) -> Result<(), TooManyIds> {
+    pub(super) fn add_records(&mut self, block: &Block, first_row: u32) -> Result<(), TooManyIds> {
         let (records, has_pairs) = (&block.records, !self.identity.requires_certainty);
-        let has_key = self.identity.has_idempotency_key;
+        let (has_key, has_links) = (self.identity.has_idempotency_key, self.identity.has_links);
         let Identity {
             rows,
             parts,
             record_hashes,
+            refused,
             ..
         } = &mut self.identity;
         let rows = &rows[first_row as usize..];
@@ -80,10 +123,6 @@ impl IdentityBuilder {
             record_hashes.extend(records.iter().map(|it| it.hash as u64));
         }
         let mut copies = later_copies(records, rows);
-        // A half has no number of its occurrence, so it stands only for the first copy of its line.
-        halves.retain(|(at, _)| copies.binary_search_by_key(at, |it| it.1 as usize).is_err());
-        let mut halves = halves.into_iter().peekable();
-        let has_room_for_halves = parts.len() + 3 * records.len() <= PARTS_MAX;
         let mut occurrences = AHashMap::with_capacity(records.len().min(PARTS_MAX));
         let mut repeats = Vec::new();
         for last in 0..records.len() {
@@ -108,33 +147,20 @@ impl IdentityBuilder {
                     keyed.add_name(hash, parts.len());
                 }
                 let hash = self.hasher.occurrence(hash, before);
-                let times = std::iter::zip(records, rows).filter(|(record, _)| record.has_time);
-                let newest = times.map(|(_, row)| row.time).max();
-                let kind = if records.iter().all(|record| record.has_time) {
-                    IdKind::Record
-                } else {
-                    IdKind::Block
+                let (kind, id) = id_of(records, rows, hash);
+                let are_linked = || {
+                    has_links
+                        && !rows.iter().any(|it| it.names_itself)
+                        && refused.binary_search(&(start + 1)).is_err()
                 };
                 parts.push(Part {
                     kind,
-                    id: id(kind, newest, records[0].neighbourhood, hash),
-                    shape,
-                    group,
-                    rows: start..first_row + last as u32 + 1,
-                    is_short_lived: shape == Shape::Named
-                        && rows[0].is_findable
-                        && block.states_service,
-                });
-            }
-            while let Some((_, id)) = halves.next_if(|it| it.0 == last && has_room_for_halves) {
-                let row = first_row + last as u32;
-                parts.push(Part {
-                    kind: IdKind::Record,
                     id,
-                    shape: Shape::Pair,
-                    group,
-                    rows: row..row + 1,
-                    is_short_lived: false,
+                    shape,
+                    rows: start..first_row + last as u32 + 1,
+                    is_short_lived: block.states_service
+                        && rows.iter().all(|it| it.is_findable)
+                        && (shape == Shape::Named || are_linked()),
                 });
             }
             if parts.len() > PARTS_MAX {

@@ -4,23 +4,12 @@ use stratum_model::{
 };
 
 use super::*;
-use crate::{Fingerprint, Fingerprinter};
 
 /// Blocks are separated by `|`, and records by spaces. A record is a body, `@` and a time in
 /// nanoseconds. These bodies are special: `span`; `uid`, a log that has one; `instance`, a log of a
 /// resource that names its instance; and `seen`, a log that was observed at 5,000. A log that is too
 /// old has `!` before it, and one that is too new has it after. One at 0 is stamped at 500.
-pub(crate) fn identity_in(builder: IdentityBuilder, request: &str) -> Identity {
-    decode(builder, request, &[]).0
-}
-
-/// The same, with the fingerprint of each row, and that by which it is sought among tombstones. Every record has this `resource` too.
-pub(crate) fn decode(
-    mut builder: IdentityBuilder,
-    request: &str,
-    resource: &[(&'static str, &'static str)],
-) -> (Identity, [Vec<Fingerprint>; 2]) {
-    let mut rows = Vec::new();
+pub(crate) fn identity_in(mut builder: IdentityBuilder, request: &str) -> Identity {
     for block in request.split('|') {
         for record in block.split_whitespace() {
             let verdict = match record {
@@ -34,14 +23,12 @@ pub(crate) fn decode(
             let only_for = |name, key: &'static str| {
                 Vec::from_iter((body == name).then(|| (key.into(), "x".into())))
             };
-            let mut origin = Origin {
+            let origin = Origin {
                 resource: only_for("instance", INSTANCE_KEY),
                 ..Origin::default()
             };
-            (origin.resource).extend(resource.iter().map(|it| (it.0.into(), it.1.into())));
             if body == "span" {
                 builder.add_span(&origin, &span(time), time, verdict);
-                rows.extend(verdict.is_ok().then(|| (origin, Err(span(time)))));
             } else {
                 let log = Log {
                     time,
@@ -52,22 +39,11 @@ pub(crate) fn decode(
                 };
                 let time = if time == 0 { 500 } else { time };
                 builder.add_log(&origin, &log, time, verdict);
-                rows.extend(verdict.is_ok().then_some((origin, Ok(Log { time, ..log }))));
             }
         }
         builder.end_block().unwrap();
     }
-    let identity = builder.finish().unwrap();
-    let mut fingerprinter = Fingerprinter::new(&Tenant::default(), Signal::Logs);
-    let own = Vec::from_iter(identity.deliveries(0).into_iter().flatten());
-    let as_purged = vec![identity.delivery_of_purged_logs(); rows.len()];
-    let fingerprints = [own, as_purged].map(Vec::into_iter).map(|mut deliveries| {
-        Vec::from_iter(rows.iter().map(|(origin, record)| match record {
-            Ok(log) => fingerprinter.log(origin, log, deliveries.next().flatten()),
-            Err(span) => fingerprinter.span(origin, span, deliveries.next().flatten()),
-        }))
-    });
-    (identity, fingerprints)
+    builder.finish().unwrap()
 }
 
 pub(crate) fn identity(request: &str) -> Identity {
@@ -157,7 +133,7 @@ fn only_a_block_that_is_out_of_order_has_a_second_id_which_is_that_of_the_sorted
 #[test]
 fn a_request_has_an_id_for_a_key_or_for_any_one_block() {
     let check = |identity: Identity, doubtful_rows| {
-        assert!(identity.request.is_some() && identity.parts.is_empty());
+        assert!(identity.request.is_some() && identity.blocks().count() == 0);
         assert_eq!(identity.doubtful_rows, doubtful_rows);
     };
     let keyed = IdentityBuilder::new(&Tenant::default(), Signal::Logs, Some(b"k"));
@@ -355,13 +331,18 @@ fn any_other_log_is_known_by_all_that_it_says() {
 #[test]
 fn ids_never_change() {
     let identity = identity("a@1001 a@1001 a@1001 b@0 | span@5 | uid@0");
-    let parts = identity.parts.iter().map(|part| part.id);
-    let ids = parts.chain(identity.request);
-    let hash = blake3::hash(
-        &ids.flat_map(|id| stratum_wire::encode(&(id,)))
-            .collect::<Vec<_>>(),
+    let is_newer = |it: &&Part| it.is_tie() || matches!(it.shape, Shape::Place { .. });
+    let (newer, older): (Vec<_>, Vec<_>) = identity.parts.iter().partition(is_newer);
+    let hash = |ids: Vec<Id>| {
+        let bytes = ids.into_iter().flat_map(|id| stratum_wire::encode(&(id,)));
+        blake3::hash(&Vec::from_iter(bytes)).to_hex()[..16].to_owned()
+    };
+    let older = older.iter().map(|it| it.id).chain(identity.request);
+    assert_eq!(hash(older.collect()), "4b7b884f6a2dd5bc");
+    assert_eq!(
+        hash(newer.iter().map(|it| it.id).collect()),
+        "7240b495ffe5c450"
     );
-    assert_eq!(&hash.to_hex()[..16], "4b7b884f6a2dd5bc");
 }
 
 #[test]

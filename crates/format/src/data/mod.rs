@@ -60,5 +60,7 @@ pub use merge::{
 };
 pub use reader::GroupReader;
 pub use removal::{Remainder, Removal, without_rows};
-pub use repeats::{EqualRows, RowHashes, flush_without_repeats, visit_rows, without_repeats};
+pub use repeats::{
+    EqualRows, RowHashes, flush_without_repeats, given_rows, visit_rows, without_repeats,
+};
 pub use whole_file::{check_file, verify_checksums};

@@ -16,7 +16,7 @@ use super::{
     writer::{FileWriter, Purpose},
 };
 use crate::{
-    EncodedFile, FormatError, Likeness, Row,
+    EncodedFile, FormatError, Likeness, Row, Rows,
     rows::{Source, sorted},
 };
 
@@ -185,6 +185,14 @@ pub fn visit_rows(
         file.whole_rows(group)?.iter().for_each(&mut visit);
     }
     Ok(())
+}
+
+/// All the rows of a flushed file, and for each its place in the order in which they were given to it.
+pub fn given_rows(entry: &Entry, whole: &Bytes) -> Result<(Vec<Rows>, Vec<usize>), FormatError> {
+    let file = WholeFile::open(entry, whole)?;
+    let groups = (0..file.footer.groups().len()).map(|it| file.whole_rows(it));
+    let places = positions(entry, whole)?.take(entry.rows as usize);
+    Ok((groups.collect::<Result<_, _>>()?, places.collect()))
 }
 
 /// For each row of the file, its place among the `repeats`.

@@ -19,7 +19,7 @@ use std::{
 use bytes::Bytes;
 use foyer::{Cache, CacheBuilder};
 use futures::future::try_join_all;
-use itertools::{Itertools, izip};
+use itertools::izip;
 use parking_lot::Mutex;
 use stratum_dedup::{BlockTimes, Fingerprint, Fingerprinter};
 use stratum_format::{Column, Fixed, Footer, GroupReader, Severities};
@@ -60,8 +60,6 @@ enum Part {
     Blocks(usize, bool),
     /// Of one block.
     Tombstones(usize),
-    /// One of the sets that a purge keeps.
-    PurgedIds(usize),
 }
 
 #[derive(Default)]
@@ -107,21 +105,6 @@ impl Reader {
         Ok(hits?.into_iter().flatten().collect())
     }
 
-    /// Those of its rows, or of its tombstones.
-    pub async fn services(&self, file: &Arc<Entry>) -> Result<Vec<String>> {
-        if file.object.kind == Kind::Tombstones {
-            let footer = self.footer_of_tombstones(file).await?;
-            return Ok(footer
-                .blocks
-                .iter()
-                .map(|it| it.service.to_string())
-                .collect());
-        }
-        let footer = self.footer(file).await?;
-        let services = footer.segments(Severities(u16::MAX)).map(|it| it.1.service);
-        Ok(services.dedup().map(str::to_owned).collect())
-    }
-
     /// But for the rows that rules have `dropped`, which a file may still have.
     pub async fn fingerprints(
         &self,
@@ -129,9 +112,6 @@ impl Reader {
         dropped: &Arc<[Expiry]>,
     ) -> Result<Arc<Vec<Fingerprint>>> {
         let (file, group) = (&hit.file, hit.group);
-        if file.object.kind == Kind::Tombstones {
-            return self.fingerprints_of_tombstones(hit).await.map(Arc::new);
-        }
         let (footer, keys) = (self.footer(file).await?, hit.keys.clone());
         // Floors keep rising, which must not spoil the cache for files that they have passed or not reached.
         let times = file.times.hull();
@@ -152,7 +132,7 @@ impl Reader {
                     !(dropped.iter())
                         .any(|it| it.covers(row.service(), row.severity().name(), row.time()))
                 })
-                .map(|it| fingerprint(&mut fingerprinter, it))
+                .map(|it| Some(fingerprint(&mut fingerprinter, it)?.with_link(it.link())))
                 .collect();
             let mut found = found.ok_or_else(|| StoreError::Damaged(file.clone()))?;
             found.shrink_to_fit();

@@ -1,20 +1,23 @@
 //! The rows that a search is for, and their services and times.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use itertools::Itertools;
 use stratum_catalog::RowRange;
-use stratum_dedup::{Fingerprint, Fingerprinter, Gap, Id, Known, StoredRowIds, Suspect};
-use stratum_format::{Footer, Restored, Row, Rows, Severities, TombstoneBlock, TombstoneFooter};
+use stratum_dedup::{Depth, Fingerprint, Fingerprinter, Gap, Probe, Sought};
+use stratum_format::{
+    Footer, Restored, Row, Rows, Severities, Tombstone, TombstoneBlock, TombstoneFooter,
+};
 use stratum_model::{
-    Delivery, Entry, Expiry, Log, Nanos, Signal, Tenant, TimeRange, TimeRanges, UNKNOWN_SERVICE,
+    Delivery, Entry, Kind, Nanos, Origin, Signal, Tenant, TimeRange, TimeRanges, UNKNOWN_SERVICE,
     Value, Version, attribute, checksum,
 };
 
-use crate::{intake::Request, times::Times};
-
-/// For one request, which takes some seconds. Logs beyond that are stored, since no later try would get further.
-const HASHES_MAX: usize = 1 << 22;
+use super::Subject;
+use crate::times::Times;
 
 /// A hash of a service and a time. A late row has the key of some row in a full row group by chance
 /// once in 260,000 times, which costs a read.
@@ -32,117 +35,44 @@ impl Key {
 
 /// `None` if the row's columns contradict each other.
 pub(crate) fn fingerprint(fingerprinter: &mut Fingerprinter, row: Row) -> Option<Fingerprint> {
-    fingerprint_with(fingerprinter, row, row.time(), row.delivery())
+    Some(
+        fingerprint_with(fingerprinter, &row.restore()?, row.delivery())
+            .with_time_observed(row.is_time_observed()),
+    )
 }
 
 fn fingerprint_with(
     fingerprinter: &mut Fingerprinter,
-    row: Row,
-    time: Nanos,
+    (origin, record): &(Origin, Restored),
     delivery: Option<Delivery>,
-) -> Option<Fingerprint> {
-    Some(match row.restore()? {
-        (origin, Restored::Log(log)) => {
-            (fingerprinter.log(&origin, &Log { time, ..log }, delivery))
-                .with_time_observed(row.is_time_observed())
-        }
-        (origin, Restored::Span(span)) => fingerprinter.span(&origin, &span, delivery),
-    })
-}
-
-/// An id that a purge may keep for the stored copy of a row.
-pub(super) struct Name {
-    pub row: u32,
-    pub id: Id,
-    /// That of the copy, if other records may have this id too.
-    pub time: Option<Nanos>,
-}
-
-impl Name {
-    /// Those of the `suspects` of a request, which are in order.
-    pub fn all(tenant: &Tenant, request: &Request, suspects: &[Suspect]) -> Vec<Self> {
-        let own = request.identity.timeless_names();
-        let own = own.filter(|own| suspects.binary_search_by_key(&own.0, |it| it.row).is_ok());
-        let own = BTreeSet::from_iter(own);
-        let rows = BTreeSet::from_iter(own.iter().map(|it| it.0));
-        let late = LateRows::at_times(request, suspects);
-        // A line's name is not stored if it has a uid of its program's.
-        let by_uid = late.iter().filter(|it| rows.contains(&it.0));
-        let by_uid = by_uid.filter_map(|(number, row)| match row.restore()? {
-            (_, Restored::Log(log)) => Some(Self {
-                row: number,
-                id: StoredRowIds::id_by_uid(tenant, &log)?,
-                time: Some(late.time(number, row)),
-            }),
-            (_, Restored::Span(_)) => None,
-        });
-        let time = None;
-        let own = own.iter().map(|&(row, id)| Self { row, id, time });
-        own.chain(by_uid).collect()
+) -> Fingerprint {
+    match record {
+        Restored::Log(log) => fingerprinter.log(origin, log, delivery),
+        Restored::Span(span) => fingerprinter.span(origin, span, delivery),
     }
 }
 
-/// The rows of one request that must be sought.
-pub(super) struct LateRows {
+/// The rows of one request that are sought.
+#[derive(Clone)]
+pub(super) struct SoughtRows {
     parts: Vec<Rows>,
+    /// As in [`Subject`].
+    numbers: Option<(Arc<[u32]>, u32)>,
+    key: Option<Delivery>,
     /// In order.
-    numbers: Vec<u32>,
+    pub probes: Vec<Probe>,
     /// The services that a node has named, since their resources did not in text. Each has the names that they had.
     inferred: BTreeMap<String, BTreeSet<String>>,
-    /// With which they are compared, if not with their own.
-    delivery: Option<Option<Delivery>>,
-    /// By number, the times at which they are sought, if not at their own.
-    times: BTreeMap<u32, Nanos>,
 }
 
-impl LateRows {
-    pub fn of(request: &Request, known: &Known) -> Self {
-        Self {
-            times: (request.identity.times_under_former_ids(&known.stored)).collect(),
-            ..Self::new(request.parts.clone(), request.identity.rows_to_find(known))
-        }
-    }
-
-    pub fn that_may_be_purged(request: &Request, known: &Known) -> Self {
-        let identity = &request.identity;
-        Self {
-            delivery: Some(identity.delivery_of_purged_logs()),
-            ..Self::new(
-                request.parts.clone(),
-                identity.logs_that_may_be_purged(known),
-            )
-        }
-    }
-
-    /// Each at the time of its stored copy.
-    pub fn at_times(request: &Request, suspects: &[Suspect]) -> Self {
-        Self {
-            times: suspects.iter().map(|it| (it.row, it.time)).collect(),
-            ..Self::new(
-                request.parts.clone(),
-                suspects.iter().map(|it| it.row).collect(),
-            )
-        }
-    }
-
-    pub fn without_delivery(self) -> Self {
-        Self {
-            delivery: Some(None),
-            ..self
-        }
-    }
-
-    fn time(&self, number: u32, row: Row) -> Nanos {
-        self.times.get(&number).copied().unwrap_or(row.time())
-    }
-
-    fn new(parts: Vec<Rows>, numbers: Vec<u32>) -> Self {
-        let late = Self {
-            parts,
-            numbers,
+impl SoughtRows {
+    pub fn of(subject: &Subject, probes: &[Probe]) -> Self {
+        let sought = Self {
+            parts: subject.parts.to_vec(),
+            numbers: subject.numbers.clone(),
+            key: subject.identity.delivery_of_key(),
+            probes: probes.to_vec(),
             inferred: BTreeMap::new(),
-            delivery: None,
-            times: BTreeMap::new(),
         };
         let former_service = |row: Row| {
             let (origin, _) = row.restore()?;
@@ -152,7 +82,7 @@ impl LateRows {
                 Some(_) => None,
             }
         };
-        let rows = late
+        let rows = sought
             .iter()
             .map(|it| it.1)
             .filter(|it| it.service() != UNKNOWN_SERVICE);
@@ -165,7 +95,7 @@ impl LateRows {
                 (inferred.entry(row.service().to_owned()).or_default()).insert(former);
             }
         }
-        Self { inferred, ..late }
+        Self { inferred, ..sought }
     }
 
     /// Under which a `row` may be stored. Formats 3 and 4 have no inferred services.
@@ -174,162 +104,139 @@ impl LateRows {
         std::iter::once(row.service()).chain(former.map(String::as_str))
     }
 
-    /// Up to `count` of them, after the `first`.
-    pub fn slice(&self, first: usize, count: usize) -> Self {
-        Self {
-            parts: self.parts.clone(),
-            inferred: self.inferred.clone(),
-            delivery: self.delivery,
-            times: self.times.clone(),
-            numbers: self
-                .numbers
-                .iter()
-                .skip(first)
-                .take(count)
-                .copied()
-                .collect(),
-        }
+    /// The probes that have one of the sorted `keys`, with their rows.
+    pub fn among<'a>(&'a self, keys: &'a [Key]) -> impl Iterator<Item = (Probe, Row<'a>)> {
+        self.iter().filter(|&(probe, row)| {
+            (self.services(row)).any(|it| keys.binary_search(&Key::of(it)(probe.time)).is_ok())
+        })
     }
 
-    /// Whether a stored equal of any of them may lie under these `expiries`, at whatever level.
-    pub fn may_be_under(&self, expiries: &[Expiry]) -> bool {
-        !expiries.is_empty()
-            && self.iter().any(|(number, row)| {
-                let time = self.time(number, row);
-                (self.services(row))
-                    .any(|service| expiries.iter().any(|it| it.covers_a_level(service, time)))
-            })
-    }
-
-    pub fn len(&self) -> usize {
-        self.numbers.len()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.numbers.is_empty()
-    }
-
-    /// Of those that have one of the sorted `keys`.
+    /// Of those that have one of the sorted `keys`. Their contents are hashed only if there are `any_tombstones`.
     pub fn fingerprints(
         &self,
         tenant: &Tenant,
         signal: Signal,
         keys: &[Key],
-    ) -> Vec<(u32, Fingerprint)> {
+        any_tombstones: bool,
+    ) -> Vec<Sought> {
         let mut fingerprinter = Fingerprinter::new(tenant, signal);
-        let rows = self.iter().filter(|&(number, row)| {
-            (self.services(row)).any(|it| {
-                keys.binary_search(&Key::of(it)(self.time(number, row)))
-                    .is_ok()
-            })
-        });
-        let rows = rows.map(|(number, row)| {
-            let delivery = self.delivery.unwrap_or(row.delivery());
-            let own = fingerprint_with(&mut fingerprinter, row, self.time(number, row), delivery)?;
-            // Another try's time may be observed or stamped, and `EqualRows::count` matches this with both.
-            match self.times.contains_key(&number) {
-                true => Some((number, own.with_time_observed(true))),
-                false => Some((number, own)),
+        let rows = self
+            .among(keys)
+            .filter(|it| it.0.depth != Depth::AnyTombstone);
+        let sought = rows.filter_map(|(probe, row)| {
+            let mut record = row.restore()?;
+            if let Restored::Log(log) = &mut record.1 {
+                log.time = probe.time;
             }
-        });
-        rows.flatten().collect()
-    }
-
-    /// The logs that equal one of the `tombstones`, if they had its time for theirs.
-    pub fn among_nearby(
-        &self,
-        tenant: &Tenant,
-        mut tombstones: Vec<(Nanos, Fingerprint)>,
-    ) -> Vec<u32> {
-        tombstones.sort_unstable_by_key(|it| it.0);
-        let (mut fingerprinter, mut hashes) =
-            (Fingerprinter::new(tenant, Signal::Logs), 0..HASHES_MAX);
-        let purged = self.iter().filter(|&(number, row)| {
-            let Some((origin, Restored::Log(mut log))) = row.restore() else {
-                return false;
+            // Another try's time may be observed or stamped, and this matches both.
+            let is_time_observed = row.is_time_observed() || probe.time != row.time();
+            let content = || {
+                if any_tombstones {
+                    Tombstone::content_of(row)
+                } else {
+                    0
+                }
             };
-            let own = self.time(number, row);
-            let first = tombstones.partition_point(|it| it.0 < own - Suspect::STAMPS_MAX);
-            let near =
-                (tombstones[first..].iter()).take_while(|it| it.0 <= own + Suspect::STAMPS_MAX);
-            near.zip(&mut hashes).any(|(&(time, tombstone), _)| {
-                log.time = time;
-                let own = fingerprinter.log(&origin, &log, row.delivery());
-                own.to_bytes() == tombstone.to_bytes()
-            })
+            Some(Sought::new(
+                probe.row,
+                row.delivery(),
+                self.key,
+                content,
+                |delivery| {
+                    fingerprint_with(&mut fingerprinter, &record, delivery)
+                        .with_time_observed(is_time_observed)
+                },
+            ))
         });
-        purged.map(|it| it.0).collect()
+        sought.collect()
     }
 
-    fn iter(&self) -> impl Iterator<Item = (u32, Row<'_>)> {
-        let mut numbers = self.numbers.iter().peekable();
-        let end = self.numbers.last().map_or(0, |last| last + 1);
-        let rows = (0..end).zip(self.parts.iter().flat_map(Rows::iter));
-        rows.filter(move |(number, _)| numbers.next_if_eq(&number).is_some())
+    fn iter(&self) -> impl Iterator<Item = (Probe, Row<'_>)> {
+        let parts = self.parts.iter().take_while(|_| !self.probes.is_empty());
+        parts
+            .flat_map(Rows::iter)
+            .enumerate()
+            .flat_map(|(at, row)| {
+                let number = self
+                    .numbers
+                    .as_ref()
+                    .map_or(at as u32, |it| it.0[at].wrapping_sub(it.1));
+                let rest = &self.probes[self.probes.partition_point(|it| it.row < number)..];
+                (rest.iter().take_while(move |it| it.row == number)).map(move |it| (*it, row))
+            })
     }
 }
 
 /// Services, and times of each.
-pub(super) struct Wanted(BTreeMap<String, Times>);
+type TimesByService = BTreeMap<String, Times>;
+
+fn by_service<'a>(times: impl Iterator<Item = (&'a str, TimeRange)>) -> TimesByService {
+    let mut by_service = BTreeMap::<_, Vec<_>>::new();
+    for (service, run) in &times.chunk_by(|it| it.0) {
+        (by_service.entry(service).or_default()).extend(run.map(|it| it.1));
+    }
+    let sorted = |(service, times): (&str, _)| (service.to_owned(), Times::of(times));
+    by_service.into_iter().map(sorted).collect()
+}
+
+/// Where a search must look.
+pub(super) struct Wanted {
+    rows: TimesByService,
+    tombstones: TimesByService,
+}
 
 impl Wanted {
-    /// Where the late rows would be, if they were stored.
-    pub fn of_rows(requests: &[LateRows]) -> Self {
-        Self::of(requests.iter().flat_map(|request| {
-            (request.iter()).flat_map(|(number, row)| {
-                let time = request.time(number, row);
-                request
-                    .services(row)
-                    .map(move |it| (it, TimeRange::at(time)))
-            })
-        }))
-    }
-
-    /// Of the `gaps` of each request.
-    pub fn of_gaps(
-        requests: &[LateRows],
-        gaps: impl Iterator<Item = impl Iterator<Item = Gap>>,
-    ) -> Self {
-        Self::of(std::iter::zip(requests, gaps).flat_map(|(request, gaps)| {
-            let mut gaps = gaps.peekable();
-            request
-                .iter()
-                .filter_map(move |(number, row)| {
-                    let times = gaps.next_if(|it| it.row == number)?.times;
-                    Some(request.services(row).map(move |it| (it, times)))
+    /// Where the sought rows would be, if they were stored.
+    pub fn of_rows(requests: &[SoughtRows]) -> Self {
+        let [rows, tombstones] = [Depth::OldRows, Depth::AnyTombstone].map(|least| {
+            by_service(requests.iter().flat_map(|request| {
+                let probes = request.iter().filter(move |it| it.0.depth >= least);
+                probes.flat_map(|(probe, row)| {
+                    (request.services(row)).map(move |it| (it, TimeRange::at(probe.time)))
                 })
-                .flatten()
-        }))
+            }))
+        });
+        Self { rows, tombstones }
     }
 
-    fn of<'a>(times: impl Iterator<Item = (&'a str, TimeRange)>) -> Self {
-        let mut by_service = BTreeMap::<_, Vec<_>>::new();
-        for (service, run) in &times.chunk_by(|it| it.0) {
-            (by_service.entry(service).or_default()).extend(run.map(|it| it.1));
+    /// For each request, it must have a probe for the row of each of its `gaps`.
+    pub fn of_gaps(requests: &[(SoughtRows, Vec<Gap>)]) -> Self {
+        let rows = by_service(requests.iter().flat_map(|(request, gaps)| {
+            request.iter().flat_map(|(probe, row)| {
+                let times = gaps[gaps.partition_point(|it| it.row < probe.row)].times;
+                request.services(row).map(move |it| (it, times))
+            })
+        }));
+        Self {
+            rows,
+            tombstones: BTreeMap::new(),
         }
-        let sorted = |(service, times): (&str, _)| (service.to_owned(), Times::of(times));
-        Self(by_service.into_iter().map(sorted).collect())
     }
 
     pub fn row_range(&self, tenant: &Tenant, signal: Signal, stored_by: Version) -> RowRange {
+        let all = self.rows.values().chain(self.tombstones.values());
         RowRange {
             tenant: tenant.clone(),
             signal,
-            times: TimeRanges::covering(self.0.values().flat_map(Times::iter)),
-            services: self.0.keys().cloned().collect(),
+            times: TimeRanges::covering(all.flat_map(Times::iter)),
+            services: self.rows.keys().cloned().collect(),
             stored_by: Some(stored_by),
         }
     }
 
     pub fn may_be_in(&self, file: &Entry) -> bool {
-        (file.services.among(&self.0)).any(|(_, times)| times.meet(&file.times))
+        let wanted = match file.object.kind {
+            Kind::Tombstones => &self.tombstones,
+            _ => &self.rows,
+        };
+        (file.services.among(wanted)).any(|(_, times)| times.meet(&file.times))
     }
 
     /// As [`Self::keys_by_group`], of the blocks of a purge's tombstones.
     pub fn keys_by_block(&self, footer: &TombstoneFooter) -> Vec<(usize, Vec<Key>)> {
         let of_block = |(number, block): (usize, &TombstoneBlock)| {
             let times = self
-                .0
+                .tombstones
                 .get(&*block.service)
                 .filter(|it| it.meet(&block.times))?;
             let times = times
@@ -349,7 +256,7 @@ impl Wanted {
     /// The row groups of a `file` that overlap any of the times, each with the keys at which those begin.
     pub fn keys_by_group(&self, file: &Entry, footer: &Footer) -> BTreeMap<usize, Vec<Key>> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for (service, times) in file.services.among(&self.0) {
+        for (service, times) in file.services.among(&self.rows) {
             for (group, segment) in footer.segments_of(service, Severities(u16::MAX)) {
                 if let times @ [_, ..] = times.overlapping(segment.times) {
                     let keys = times.iter().map(|it| it.min).map(Key::of(service));
@@ -364,9 +271,20 @@ impl Wanted {
 #[cfg(test)]
 mod tests {
     use stratum_format::RowsBuilder;
-    use stratum_model::{Log, Origin};
+    use stratum_model::Log;
 
     use super::*;
+
+    fn first_of(rows: RowsBuilder, time: Nanos) -> SoughtRows {
+        let subject = Subject {
+            identity: &Default::default(),
+            findings: &mut Default::default(),
+            parts: &[rows.finish()],
+            numbers: None,
+        };
+        let (row, depth) = (0, Depth::AllRows);
+        SoughtRows::of(&subject, &[Probe { row, time, depth }])
+    }
 
     #[test]
     fn a_row_whose_service_was_inferred_is_also_sought_without_one() {
@@ -383,15 +301,16 @@ mod tests {
                 time: 7,
                 ..Log::default()
             });
-            let late = LateRows::new(vec![rows.finish()], vec![0]);
+            let late = first_of(rows, 7);
             let former = late.fingerprints(
                 &Tenant::default(),
                 Signal::Logs,
                 &[Key::of(UNKNOWN_SERVICE)(7)],
+                false,
             );
             assert_eq!(former.len(), expected.len() - 1);
             assert_eq!(
-                Vec::from_iter(Wanted::of_rows(&[late]).0.into_keys()),
+                Vec::from_iter(Wanted::of_rows(&[late]).rows.into_keys()),
                 expected
             );
         }
@@ -405,8 +324,8 @@ mod tests {
             ..Origin::default()
         });
         rows.push_log(&Log::default());
-        let late = LateRows::new(vec![rows.finish()], vec![0]);
-        let services = Vec::from_iter(Wanted::of_rows(&[late]).0.into_keys());
+        let late = first_of(rows, 7);
+        let services = Vec::from_iter(Wanted::of_rows(&[late]).rows.into_keys());
         assert_eq!(services, ["c2hvcA==", "shop"]);
     }
 }

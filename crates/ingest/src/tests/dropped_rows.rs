@@ -1,6 +1,6 @@
 //! Retries of rows that a rule may have dropped.
 
-use stratum_model::{RetentionPolicy, RetentionRule, Selector};
+use stratum_model::{Rejection, RetentionPolicy, RetentionRule, Selector};
 
 use super::*;
 
@@ -31,6 +31,17 @@ impl Cluster {
     async fn known_rows(&self, (member, answer): (Member, PendingAnswer)) -> u32 {
         self.flusher().flush(&Tenant::default(), vec![member]).await;
         answer.wait().await.unwrap().known_rows()
+    }
+
+    /// How many rows are stored, and how many are rejected as dropped.
+    async fn outcome(&self, (member, answer): (Member, PendingAnswer)) -> (u32, u32) {
+        let rows = member.request.identity.row_count() as u32;
+        self.flusher().flush(&Tenant::default(), vec![member]).await;
+        let ack = answer.wait().await.unwrap();
+        (
+            rows - ack.known_rows(),
+            ack.rejections().count(Rejection::Dropped),
+        )
     }
 
     async fn drop_after_a_day(&self, selector: Selector) {
@@ -66,7 +77,7 @@ async fn with_a_short_grace() -> Cluster {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_line_is_judged_by_the_service_under_which_it_is_stored() {
+async fn a_line_that_may_be_dropped_under_another_service_is_rejected() {
     let cluster = with_a_short_grace().await;
     for (service, name) in [("dev-cart", "a"), ("cart", "b")] {
         cluster
@@ -74,14 +85,13 @@ async fn a_line_is_judged_by_the_service_under_which_it_is_stored() {
             .await;
     }
     (cluster.drop_after_a_day(Selector::Service(vec!["dev-".into(), String::new()]))).await;
-    for (name, known) in [("a", 0), ("b", 1), ("a", 1)] {
-        assert_eq!(
-            cluster
-                .known_rows(cluster.lines("shop", &[(name, 9)]))
-                .await,
-            known,
-            "{name}"
-        );
+    for (service, name, expected) in [
+        ("shop", "a", (0, 1)),
+        ("shop", "b", (0, 1)),
+        ("cart", "b", (0, 0)),
+    ] {
+        let retry = cluster.lines(service, &[(name, 9)]);
+        assert_eq!(cluster.outcome(retry).await, expected, "{name}");
     }
 }
 
@@ -142,8 +152,7 @@ async fn a_purged_line_stays_purged_however_it_is_read() {
     (cluster.drop_after_a_day(Selector::Level("DEBUG".into()))).await;
     for number in 0..8 {
         let retry = line(["cart", "shop"][number / 2 % 2], (9, "second"), number);
-        let known = cluster.known_rows(retry).await;
-        assert_eq!(known, u32::from(number < 4), "{number}");
+        assert_eq!(cluster.outcome(retry).await, (0, 1), "{number}");
     }
 }
 
@@ -187,19 +196,31 @@ async fn purged_logs_without_a_time_stay_purged_in_any_order() {
         assert_eq!(cluster.known_rows((member, answer)).await, 0);
     }
     (cluster.drop_after_a_day(Selector::Level("DEBUG".into()))).await;
-    for (service, known) in [("purged", 7), ("dropped", 1)] {
+    for service in ["purged", "dropped"] {
         let retry = send(service, [4, 5, 2, 0, 1, 3], 0);
-        assert_eq!(cluster.known_rows(retry).await, known, "{service}");
+        assert_eq!(cluster.outcome(retry).await, (0, 6), "{service}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is back")]
-async fn known_issue_a_purged_line_without_a_uid_returns_in_another_reading() {
+async fn a_purged_line_without_a_uid_stays_purged_in_another_reading() {
     let cluster = with_a_short_grace().await;
     cluster.known_rows(cluster.lines("cart", &[("a", 5)])).await;
     (cluster.purge_rows_of(&cluster.lines("cart", &[("a", 5)]).0)).await;
     (cluster.drop_after_a_day(Selector::Level("DEBUG".into()))).await;
-    let known = cluster.known_rows(cluster.lines("shop", &[("a", 9)])).await;
-    assert_eq!(known, 1, "it is back");
+    for service in ["shop", "cart"] {
+        let retry = cluster.lines(service, &[("a", 9)]);
+        assert_eq!(cluster.outcome(retry).await, (0, 1), "it is back");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dropped_line_is_stored_again_once() {
+    let cluster = with_a_short_grace().await;
+    cluster.known_rows(cluster.lines("cart", &[("a", 5)])).await;
+    (cluster.drop_after_a_day(Selector::Level("DEBUG".into()))).await;
+    for stored in [1, 0] {
+        let retry = cluster.lines("cart", &[("a", 9)]);
+        assert_eq!(cluster.outcome(retry).await, (stored, 0));
+    }
 }

@@ -1,10 +1,14 @@
 //! Retries that come after their ids have expired.
 
-use stratum_dedup::{Cutoff, IdKind, Ids, Known, Selection};
+use stratum_dedup::{Cutoff, IdKind, Ids, Known};
 use stratum_model::{HOUR, Value};
 
 use super::*;
-use crate::{flush::ASK_TIMEOUT, intake::Request};
+use crate::{
+    flush::ASK_TIMEOUT,
+    intake::Request,
+    row_finder::{Answer, RowFinder, Subject},
+};
 
 /// A store with a window of zero.
 struct Forgetful {
@@ -92,11 +96,9 @@ impl Forgetful {
     }
 
     async fn judge_by_rows(&self, mut request: Request) -> Result<(u32, u32), WriteError> {
-        let (finder, mut known) = (self.cluster.flusher().row_finder, Known::default());
-        known.horizon.lost = Cutoff::through(None, Some(self.cluster.now));
-        let (tenant, requests) = (Tenant::default(), &mut [&mut request]);
-        (finder.find(&tenant, None, &known, requests).await).remove(0)?;
-        let selection = Selection::of(&[&request.identity], &known.stored);
+        let cluster = &self.cluster;
+        let selection =
+            select_without_ids(&cluster.flusher().row_finder, cluster.now, &mut request).await?;
         let left_out = selection.kept_rows[0].iter().flatten().filter(|it| !**it);
         Ok((left_out.count() as u32, selection.equal_rows[0]))
     }
@@ -149,6 +151,31 @@ impl Forgetful {
     }
 }
 
+/// As if the ids of all rows up to that time were lost.
+async fn select_without_ids(
+    finder: &RowFinder,
+    newest: Nanos,
+    request: &mut Request,
+) -> Result<Selection, WriteError> {
+    let mut answer = Answer {
+        tenant: Tenant::default(),
+        signal: Signal::Logs,
+        history: None,
+        known: Known::default(),
+        floors: Arc::default(),
+    };
+    answer.known.horizon.lost = Cutoff::through(None, Some(newest));
+    let subject = Subject {
+        identity: &request.identity,
+        findings: &mut Default::default(),
+        parts: &request.parts,
+        numbers: None,
+    };
+    let mut verdicts = vec![Ok(())];
+    let selection = finder.select(&answer, &mut [subject], &mut verdicts).await;
+    verdicts.remove(0).map(|()| selection)
+}
+
 const CART: &str = "service.name=cart";
 const SHOP: &str = "service.name=shop";
 
@@ -195,18 +222,15 @@ async fn a_large_late_retry_is_sought_in_slices() {
 #[tokio::test(start_paused = true)]
 async fn a_read_that_outlasts_its_try_serves_the_next() {
     let cluster = Cluster::new().await;
-    let (flusher, tenant, times) = (cluster.flusher(), Tenant::default(), [cluster.now]);
+    let (flusher, times) = (cluster.flusher(), [cluster.now]);
     (write(&cluster.ingester(Duration::ZERO), "a", &times).await).unwrap();
     let (mut member, _) = cluster.member_at(cluster.catalog.clock().unwrap(), &times);
-    let mut known = Known::default();
-    known.horizon.lost = Cutoff::through(None, Some(cluster.now));
     let slow = Fault::DelayRead(Duration::from_millis(1500));
     cluster.bucket.fail_under(Some(("", slow)));
     for _ in 0..10 {
-        let requests = &mut [&mut member.request];
-        let search = flusher.row_finder.find(&tenant, None, &known, requests);
-        if let Ok(verdicts) = tokio::time::timeout(Duration::from_secs(1), search).await {
-            return verdicts[0].clone().unwrap();
+        let search = select_without_ids(&flusher.row_finder, cluster.now, &mut member.request);
+        if let Ok(selection) = tokio::time::timeout(Duration::from_secs(1), search).await {
+            return drop(selection.unwrap());
         }
     }
     panic!("no try gets through");

@@ -69,3 +69,25 @@ async fn a_stream_of_purges_starves_no_write() {
     }
     assert_eq!(cluster.stored().await.1, 10);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_purged_log_that_had_no_identity_does_not_return() {
+    let cluster = Cluster::new().await;
+    let (ingester, times) = (cluster.ingester(Duration::ZERO), cluster.forty_times());
+    cluster.purge(&times[..1]).await;
+    cluster
+        .catalog
+        .hear_of_purges(crate::flush::ASK_TIMEOUT)
+        .await
+        .unwrap();
+    for piece in [&times[..2], &times[..]] {
+        let ack = write(&ingester, "a", piece).await.unwrap();
+        assert_eq!(
+            (
+                ack.known_rows(),
+                ack.rejections().counts().map(|it| it.1).sum()
+            ),
+            (1, 1)
+        );
+    }
+}

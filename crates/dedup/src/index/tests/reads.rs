@@ -37,7 +37,7 @@ fn logs_with_random_uids(numbers: Range<i64>, state_time: bool) -> Ids {
         };
         builder.add_log(&Origin::default(), &log, time, Ok(()));
     }
-    Arc::unwrap_or_clone(Selection::of(&[&builder.finish().unwrap()], &Ids::default()).ids)
+    Arc::unwrap_or_clone(Selection::of_new(&[&builder.finish().unwrap()]).ids)
 }
 
 /// The GETs that it takes to look up 200 new logs with random uids, after 20,000 such.

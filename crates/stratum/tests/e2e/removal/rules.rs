@@ -325,29 +325,37 @@ async fn each_resend_stores_the_logs_that_have_been_dropped_since_the_last() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a purged log is back")]
-async fn known_issue_a_purged_log_that_its_block_repeats_returns_after_two_drops() {
+async fn a_purged_log_that_its_block_repeats_stays_purged_after_two_drops() {
     let bed = Bed::start([forgetful_node("all")]).await;
     // A letter is a log with a uid. None has a time.
     let send = async |names: &str| {
         let logs = names.split_inclusive(|_| true).map(|name| {
             let level = if "12".contains(name) { "DEBUG" } else { "WARN" };
-            let uid = ("ABC".contains(name)).then_some(("log.record.uid", name));
+            let uid = ("ABCDEF".contains(name)).then_some(("log.record.uid", name));
             let attributes = Vec::from_iter([("g", name)].into_iter().chain(uid));
             line(0, level, name, &attributes)
         });
-        bed.store(&logs_of("ci", logs)).await;
+        let export = logs_of("ci", logs);
+        bed.cluster
+            .fleet("ingest")
+            .send(&export)
+            .await
+            .unwrap()
+            .rejected
     };
-    send("121CB012A").await;
+    assert_eq!(send("121CB012A").await, 0);
     drop_level(&bed, "debug", 4).await;
-    send("B012A").await;
-    send("121CB012A").await;
+    // They are tied to their neighbours, so they are not stored again.
+    assert_eq!([send("B012A").await, send("121CB012A").await], [2, 5]);
+    assert_eq!(bed.count("logs").await, 4);
+    // This block is new, and its `1` is purged before a rule can drop it.
+    assert_eq!(send("D1E21F").await, 0);
     let request = json!({ "query": "g:1", "signal": "logs" });
     let (status, purge) = call(bed.client(0).post("/api/v1/purges").json(&request)).await;
     assert_eq!(status, 200, "{purge}");
     until_purge_is(&bed, &purge, "removed").await;
-    drop_level(&bed, "debug", 4).await;
-    for piece in ["121CB0", "21CB01", "121CB01"] {
+    drop_level(&bed, "debug", 7).await;
+    for piece in ["121CB0", "21CB01", "121CB01", "D1E21F", "1E21", "21F"] {
         send(piece).await;
     }
     let purged = bed.count("logs WHERE body = '1'").await;

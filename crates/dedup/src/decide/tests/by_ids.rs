@@ -1,45 +1,23 @@
-use itertools::Itertools;
-use stratum_model::{Nanos, SECOND, Signal, Tenant};
+//! Retries whose ids are all there.
+
+use std::ops::Range;
+
+use stratum_model::SECOND;
 
 use super::*;
-use crate::{
-    IdentityBuilder,
-    record_ids::tests::{identity, identity_in, lines},
-};
-
-mod by_rows;
-
-const MILLISECOND: Nanos = 1_000_000;
-
-/// Stores `batch`. For each request, returns a mark for each row, `+` if it is kept, and then how
-/// many rows its sender is told were not stored, if any.
-fn store(stored: &mut Ids, batch: &[Identity]) -> Vec<String> {
-    let selection = Selection::of(&batch.iter().collect_vec(), stored);
-    for kind in IdKind::ALL {
-        for (id, new) in selection.ids[kind].iter() {
-            let revision = |receipt: Option<Receipt>| receipt.map(|it| it.notes.revision);
-            let next = stored[kind].get(id).map(|it| revision(it.1).unwrap() + 1);
-            assert_eq!(revision(new).unwrap_or(0), next.unwrap_or(0));
-        }
-        stored[kind] = stored[kind].merged(&selection.ids[kind]);
-    }
-    let marks = |(number, request): (usize, &Identity)| {
-        let kept = selection.kept_rows[number].as_ref();
-        let mark = |row| ["-", "+"][usize::from(kept.is_none_or(|kept| kept[row]))];
-        let told = Some(selection.equal_rows[number]).filter(|&told| told > 0);
-        (0..request.row_count()).map(mark).join("") + &told.iter().join("")
-    };
-    batch.iter().enumerate().map(marks).collect()
-}
+use crate::record_ids::tests::{identity, lines};
 
 /// `requests` must get the `expected` marks, whether they come one by one or in one batch.
 #[track_caller]
 fn check(requests: &[&str], expected: &[&str]) {
-    let requests = requests.iter().map(|it| identity(it)).collect_vec();
-    let mut stored = Ids::default();
-    let one_by_one = requests.chunks(1).flat_map(|it| store(&mut stored, it));
-    assert_eq!(one_by_one.collect_vec(), expected, "one by one");
-    assert_eq!(store(&mut Ids::default(), &requests), expected, "together");
+    let mut store = Store::default();
+    assert_eq!(
+        requests.iter().map(|it| store.send(it)).collect_vec(),
+        expected,
+        "one by one"
+    );
+    let batch = requests.iter().map(|it| Request::parse(it));
+    assert_eq!(Store::default().send_all(batch), expected, "together");
 }
 
 #[test]
@@ -221,9 +199,9 @@ fn matches_that_are_strewn_over_a_block_are_never_silent() {
     let skipping = |every: Nanos| {
         let ticks = (0..60).filter(|tick| tick % every != 0);
         let time = |tick| 317_222_469 + tick * 5 * MILLISECOND + tick * tick % 17 * 7001;
-        identity(&ticks.map(|tick| format!("a@{}", time(tick))).join(" "))
+        ticks.map(|tick| format!("a@{}", time(tick))).join(" ")
     };
-    let second = &store(&mut Ids::default(), &[skipping(7), skipping(11)])[1];
+    let second = Store::with(&skipping(7)).send(&skipping(11));
     let left_out = second.matches('-').count();
     assert!(
         left_out > 30 && second.ends_with(&left_out.to_string()),
@@ -254,14 +232,6 @@ fn a_match_in_a_piece_that_repeats_its_own_logs_is_never_silent() {
     check(&[three, &beside], &["+++", "+++---+"]);
 }
 
-/// Two workers that log once at every tick of a cached clock send the same bytes as one whose retry is cut.
-#[test]
-fn a_run_of_equal_lines_with_certain_times_is_a_retry_whoever_wrote_it() {
-    let workers = [60, 20].map(|count| identity(&lines(123_457, 4 * MILLISECOND + 13, count)));
-    let second = &store(&mut Ids::default(), &workers)[1];
-    assert_eq!(*second, "-".repeat(20));
-}
-
 #[test]
 fn a_stored_record_cancels_only_one_of_those_that_equal_it() {
     check(
@@ -271,11 +241,11 @@ fn a_stored_record_cancels_only_one_of_those_that_equal_it() {
     check(&["a@1 b@2 b@2", "a@1 b@2 b@2 b@2"], &["+++", "---+3"]);
 }
 
-/// The stored `a b` could be either of the block's two. Taken for the first, its `b` would cancel both.
+/// The stored `a b` could be either of the block's two. Its rows cancel only one.
 #[test]
 fn a_piece_cancels_no_more_records_than_it_has_if_a_pair_occurs_twice_in_its_block() {
     let (piece, block) = ("a@1 b@1 c@2", "a@1 b@1 a@1 b@1 c@2");
-    check(&[piece, block], &["+++", "+++--2"]);
+    check(&[piece, block], &["+++", "--++-3"]);
     check(&[block, piece], &["+++++", "---3"]);
     check(&[block, &format!("{block} d@3")], &["+++++", "-----+5"]);
 }
@@ -286,15 +256,12 @@ fn no_stored_line_cancels_two() {
     let kinds = ["a@1001", "b@1002", "c@1003"];
     let of_length = |length| (0..length).map(|_| kinds).multi_cartesian_product();
     let blocks = (3..=6).flat_map(of_length).step_by(3);
-    let blocks = blocks.map(|it| (identity(&it.join(" ")), it)).collect_vec();
-    for (first, first_lines) in &blocks {
-        let stored = Selection::of(&[first], &Ids::default()).ids;
-        for (second, lines) in &blocks {
-            let selection = Selection::of(&[second], &stored);
-            let Some(kept) = &selection.kept_rows[0] else {
-                continue;
-            };
-            let left_out = std::iter::zip(lines, kept).filter(|it| !it.1);
+    let blocks = blocks.collect_vec();
+    for first_lines in &blocks {
+        let store = Store::with(&first_lines.join(" "));
+        for lines in &blocks {
+            let marks = store.clone().send(&lines.join(" "));
+            let left_out = std::iter::zip(lines, marks.chars()).filter(|it| it.1 == '-');
             let left_out = left_out.counts_by(|it| it.0);
             let missing = left_out.into_iter().map(|(line, count)| {
                 count.saturating_sub(first_lines.iter().filter(|it| *it == line).count())
@@ -302,15 +269,6 @@ fn no_stored_line_cancels_two() {
             assert_eq!(missing.sum::<usize>(), 0, "{first_lines:?} {lines:?}");
         }
     }
-}
-
-/// The block `a b c a b c d` is cut after its third log. Its second piece is what a retry of the first
-/// would be, had a Collector joined a log to that.
-#[test]
-fn a_piece_that_equals_part_of_another_is_taken_for_its_retry() {
-    let pieces = ["a@1001 b@1002 c@1003", "a@1001 b@1002 c@1003 d@1004"].map(identity);
-    let marks = store(&mut Ids::default(), &pieces);
-    assert_eq!(marks, ["+++", "---+"]);
 }
 
 #[test]
@@ -332,11 +290,7 @@ fn a_cut_retry_is_known_whichever_neighbours_its_tries_refused() {
 
 #[test]
 fn a_request_with_a_key_keeps_its_equal_blocks_and_its_retry_is_certain() {
-    let builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, Some(b"k"));
-    let keyed = [identity_in(builder, "a@1 | a@1 | span@1 | span@1")];
-    let mut stored = Ids::default();
-    assert_eq!(store(&mut stored, &keyed), ["++++"]);
-    assert_eq!(store(&mut stored, &keyed), ["----"]);
+    check(&["key:a@1 | a@1 | span@1 | span@1"; 2], &["++++", "----"]);
 }
 
 #[test]
@@ -377,29 +331,4 @@ fn two_tries_are_both_known_though_a_record_between_them_was_refused() {
         let tries = [first, second, first, second, all, all];
         check(&tries, &["+", "+", "-1", "-1", "-+-2", "---3"]);
     }
-}
-
-#[test]
-fn a_batch_is_kept_whole_only_where_taking_its_requests_in_turn_would_keep_it() {
-    let texts = [
-        "a@1 b@2 c@3",
-        "b@2 c@3 d@4",
-        "e@5 | f@6",
-        "f@6 | !g@7",
-        "span@8 span@9",
-        "span@9",
-        "uid@0 h@0",
-        "i@1000",
-    ];
-    let requests = texts.map(identity);
-    let ids_of = |request| Ids::clone(&Selection::of(&[request], &Ids::default()).ids);
-    let stores = requests.iter().map(ids_of).chain([Ids::default()]);
-    for (stored, batch) in stores.cartesian_product(requests.iter().permutations(2)) {
-        if let Some(whole) = Selection::whole(&batch, &stored) {
-            let in_turn = Selection::in_turn(&batch, &stored);
-            assert_eq!(format!("{whole:?}"), format!("{in_turn:?}"));
-        }
-    }
-    let (retry, rest) = (&requests[0], [&requests[2], &requests[4]]);
-    assert!(Selection::whole(&rest, &ids_of(retry)).is_some());
 }

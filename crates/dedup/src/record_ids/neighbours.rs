@@ -1,0 +1,92 @@
+//! The records beside a log as it was sent, and the *link* by which its row remembers them.
+//!
+//! A link has 16 bits of the hash of each neighbour, or 0 for none. It says what the ids of the log's two pairs do, so
+//! those may expire. A log that equals a stored one has its link by chance once in 65,535 times.
+
+use super::Identity;
+use crate::evidence::Row;
+
+/// Where a neighbour lies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Side {
+    Before,
+    After,
+}
+
+impl Side {
+    pub(crate) const BOTH: [Self; 2] = [Self::Before, Self::After];
+
+    pub(crate) fn opposite(self) -> Self {
+        Self::BOTH[1 - self as usize]
+    }
+
+    fn shift(self) -> u32 {
+        16 * self as u32
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Neighbour {
+    pub hash: u64,
+    pub record: Row,
+    /// `None` if it is rejected.
+    pub row: Option<usize>,
+}
+
+impl Neighbour {
+    fn bits(&self) -> u16 {
+        (self.hash as u16).max(1)
+    }
+
+    /// Whether a row with this `link` had it on that `side`.
+    pub fn is_in(&self, link: u32, side: Side) -> bool {
+        (link >> side.shift()) as u16 == self.bits()
+    }
+}
+
+impl Identity {
+    /// The record on that `side` of a log that has pairs. If that is rejected, then also the next row of its block.
+    pub(crate) fn neighbours(&self, at: usize, side: Side) -> impl Iterator<Item = Neighbour> {
+        let has_pairs =
+            !self.requires_certainty && self.record_hashes.get(at).is_some_and(|it| *it != 0);
+        let rejected =
+            (self.rejected_neighbours).binary_search_by_key(&(at as u32, side), |it| (it.0, it.1));
+        let (other, second) = match side {
+            Side::Before => (at.wrapping_sub(1), at),
+            Side::After => (at + 1, at + 1),
+        };
+        let is_in_block = || second > 0 && self.block_ends.binary_search(&(second as u32)).is_err();
+        let accepted = (has_pairs && is_in_block()).then(|| Neighbour {
+            hash: self.record_hashes[other],
+            record: self.rows[other],
+            row: Some(other),
+        });
+        (rejected
+            .ok()
+            .map(|it| self.rejected_neighbours[it].2)
+            .into_iter())
+        .chain(accepted)
+    }
+
+    /// The hashes of a row and its `neighbour`, in their order.
+    pub(crate) fn pair_with(&self, at: usize, side: Side, neighbour: &Neighbour) -> [u64; 2] {
+        match side {
+            Side::Before => [neighbour.hash, self.record_hashes[at]],
+            Side::After => [self.record_hashes[at], neighbour.hash],
+        }
+    }
+
+    /// The link of each row, if any has one. Only a log with a time and no name has, in a block with an identity.
+    pub fn links(&self) -> Option<impl Iterator<Item = Option<u32>>> {
+        let link = |at| {
+            let half = |side: Side| {
+                (self.neighbours(at, side).next())
+                    .map_or(0, |it| u32::from(it.bits()) << side.shift())
+            };
+            let has_hash = self.record_hashes.get(at).is_some_and(|it| *it != 0);
+            (has_hash && self.is_timed_log(at)).then(|| half(Side::Before) | half(Side::After))
+        };
+        let has_any = self.has_links && !self.requires_certainty && !self.record_hashes.is_empty();
+        has_any.then(|| (0..self.rows.len()).map(link))
+    }
+}

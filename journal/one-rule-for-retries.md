@@ -1,0 +1,53 @@
+# One rule for retries: ids give the evidence, and rows give the count
+
+## The problem, and how we knew
+
+Three rounds of fixing retries one bug at a time did not converge. At 0.3, ten rows of the known issues were losses, doubles or undone purges in `dedup`, and fixes had caused nine of them.
+
+An id answered three questions: is this a retry, how many copies are stored, and are they still there? An id that spans several rows cannot answer the last two. [The ledger](ledger.md), counts, marks for stamped logs, scattered pairs and revised receipts all patched that. `Flusher::round` changed each request in six ways before anything was decided, and a search that had not been made looked the same as one that had found nothing.
+
+## The options
+
+Logs lost / doubled in 100 histories each. "0.3" is a real node. The others are a throwaway model in Python, without uids, races or recoveries.
+
+| senders | 0.3 | one id for each log | runs of those | blocks only | this rule |
+|---|--:|--:|--:|--:|--:|
+| Cut anew, nanoseconds | 0 / 20 | 0 / 3 | 0 / 6 | 0 / 11,325 | 0 / 20 |
+| Cut anew, milliseconds | 0 / 2,042 | 0 / 1,566 | 0 / 1,638 | 0 / 22,396 | 0 / 2,042 |
+| The same, looping two lines | 0 / 5,443 | 1 / 4,042 | 1 / 4,484 | 0 / 50,497 | 0 / 4,642 |
+| Cut anew, five logs to a nanosecond | 2 / 102 | 15 / 26 | 8 / 50 | 0 / 3,013 | 2 / 102 |
+| Ten replicas, one line 200 times a second | 0 / 0 | 96,269 / 0 | 4,092 / 0 | 0 / 0 | 0 / 0 |
+| Heartbeats among other lines | 0 / 0 | 6,000 / 0 | 159 / 0 | 0 / 0 | 0 / 0 |
+
+One id for each log is the cheapest, and loses the logs of replicas that have one resource and a millisecond clock. Ids of blocks alone double whatever a Collector cuts anew. So pairs stay, but only as evidence. [The manual](../docs/deduplication.md#the-rule) has the rule.
+
+## How it is built
+
+- **`decide` is a pure function that asks for what it lacks.** It takes a request, its findings and a view of the batch. If it needs a row that nobody has looked for, it returns a search in place of an outcome, and the ingester reads and calls it again. The first plan had a second function that predicted the searches. That is how 0.3 worked, and the two had drifted apart.
+- **Flushes and adoptions call the same function.** An adoption had gone by ids alone, which is a loss once a pair may name a rejected log. `FileIds::identities` gives an upload's requests back.
+- **The acknowledgement of a retry takes a `Verified`,** which only the check of its files makes.
+- **A try with any rejected or stamped log gives each unnamed record the id of its place,** and no shared receipt is revised. Ranges of times in receipts would have spared those ids for a request with one old log. But such a receipt expires before the rows that a later try adds, and the third try would then not know to ask for their places.
+- **Pairs expire at level 3.** A row's link has 16 bits of each neighbour, and a pair is short-lived if its commit stored both rows.
+
+## Where the design was changed
+
+| the design said | what was built | why |
+|---|---|---|
+| Delete the halves of far pairs | They stay | 0.3 stored them, so without them its cut retries beside rejected logs would be doubled. A pair with a log from the year 2262 would also never expire |
+| Delete the numbering of repeated pairs | The ids stay, and any occurrence makes the pair known | Nodes of 0.3 and the recovery go by them, and two racing tries that add a copy then claim the same id |
+| A run's identity is that of its logs' pairs | Records with a name or without a time carry a run on | In `x s U`, the coarse log `x` was doubled, which 0.3 knew through the stamped `s` |
+| A pair with a purged log is always known | Only if the other log is purged or rejected too | A live neighbour has a link. Otherwise a new log would lend its time to the run |
+| A place is evidence, and rows count | A place stands for its row | Equal logs of a block are accepted together, so their places are stored together. No row need be decoded |
+| A tombstone is found by its fingerprint | Also by its content hash | The fingerprint of a row from a block without an identity covers a random number, so no resend could match it |
+
+## What the model found
+
+`decide::tests::model` plays each history to four stores, with uids, lines, keys, races, batches, replicas, rules, purges and an upgrade.
+
+- **A loss under a key** (seed 23,930). A line was in two blocks, and ids were lost. Its first occurrence lay under a stored block and was not sought, so it spent no row, and the second was cancelled by the first's row. Records that several blocks share are now always sought.
+- **A double after a recovery** (seed 4,674). A file listed a block's id with its own try's holes, and at equal times that outranked the receipt which covered the block. 0.3 has the same order.
+- **A recovered store knew more than the original** (seed 1,541). The first version left out the new ids of a retry that stored nothing, but its file still listed them. Now either the whole batch has nothing to commit, or all its ids are written.
+
+## What is left
+
+The recovery still compares uploads by `HeldRows` and its ledger, since it reads only the files' ids and not their rows. One line keeps it safe beside the new rule: a row that an upload's commit left out has spent its stored copy.
