@@ -28,6 +28,7 @@ pub use stratum_scan::{
     Batches, Coverage, FairPool, FairSemaphore, Holding, Interrupt, Owner, Pick, QueryError,
     SUM_OVERFLOW, Stats, bytes_of, equal_rows_at_end, evaluate_alone, passing, row_digest,
 };
+pub use stratum_sql::ROLES_KEY;
 pub use stratum_tier::Config as TierConfig;
 pub use traces::{
     Calls, CallsByServices, JoinedSpans, SpanCounts, SpanJoin, Trace, TraceSearch, TraceSummary,

@@ -24,6 +24,7 @@ mod parse;
 mod pipeline;
 mod pushdown;
 mod regexp_like;
+mod roles;
 mod shuffle;
 mod split;
 mod ties;
@@ -55,6 +56,7 @@ pub use self::{
     has_token::HasToken,
     host::Host,
     parse::plan as logical_plan,
+    roles::ROLES_KEY,
     shuffle::{Channels, Shuffler},
 };
 use self::{leaf::AggregateInLeaf, pipeline::SignalTable, shuffle::MayShuffle};
@@ -170,7 +172,11 @@ impl Planner {
                 retried.map_err(name_fault)?
             }
         };
-        Ok(Plan { physical, state })
+        Ok(Plan {
+            physical,
+            state,
+            roles: roles::roles(&plan),
+        })
     }
 
     async fn prepare(
@@ -231,6 +237,7 @@ fn name_fault(error: QueryError) -> QueryError {
 /// A statement that is ready to run.
 pub struct Plan {
     physical: Arc<dyn ExecutionPlan>,
+    roles: Vec<roles::Role>,
     state: SessionState,
 }
 
@@ -238,7 +245,7 @@ impl Plan {
     /// It runs as the answer is read.
     pub fn start(self) -> Result<Batches> {
         Ok(Batches {
-            schema: self.physical.schema(),
+            schema: roles::with_roles(self.physical.schema(), &self.roles),
             stream: execute_stream(self.physical, self.state.task_ctx())?
                 .err_into()
                 .boxed(),

@@ -18,7 +18,10 @@ pub(crate) fn schema(own: &SchemaRef) -> Result<SchemaRef> {
         return Ok(own.clone());
     }
     let column = |own: &FieldRef| field(own).as_ref().clone().with_nullable(true);
-    let plain = Schema::new(own.fields().iter().map(column).collect::<Fields>());
+    let plain = Schema::new_with_metadata(
+        own.fields().iter().map(column).collect::<Fields>(),
+        own.metadata.clone(),
+    );
     check(&plain).map(|()| plain.into())
 }
 

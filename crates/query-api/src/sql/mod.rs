@@ -17,7 +17,7 @@ use stratum_http::{
     openapi::Operation,
 };
 use stratum_model::SnapshotNumber;
-use stratum_query::{Answer, QueryOptions, Stats, Table, Watch};
+use stratum_query::{Answer, QueryOptions, ROLES_KEY, Stats, Table, Watch};
 use stratum_query_http::{
     DescribedRouter, QueryNode,
     progressive::{QueryBody, start_again},
@@ -47,6 +47,9 @@ struct SqlReply<'t> {
     /// Such as `text`, `integer`, `float` or `timestamp`.
     types: Vec<&'static str>,
     units: Vec<Option<Unit>>,
+    /// Only of a statement that aggregates: `group`, `measure` or null for each column.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    column_roles: Option<Vec<Option<&'t str>>>,
     #[schemars(with = "Vec<Vec<serde_json::Value>>")]
     rows: cells::Rows<'t>,
     /// The version of the store that was read.
@@ -161,6 +164,12 @@ fn reply(answer: &Answer<Table>) -> SqlReply<'_> {
             .map(|field| cells::type_name(field.data_type()))
             .collect(),
         units: fields.iter().map(|it| Unit::of(it.data_type())).collect(),
+        column_roles: answer
+            .value
+            .schema
+            .metadata
+            .get(ROLES_KEY)
+            .map(|roles| Vec::from_iter(roles.split(',').map(|it| (!it.is_empty()).then_some(it)))),
         rows: cells::Rows(&answer.value.batches),
         snapshot: answer.snapshot,
         partial: answer.partial,

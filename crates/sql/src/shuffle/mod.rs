@@ -187,6 +187,7 @@ impl Plan {
         let planner = state.query_planner();
         Ok(Self {
             physical: planner.create_physical_plan(&unused, &state).await?,
+            roles: self.roles,
             state,
         })
     }
