@@ -258,6 +258,8 @@ struct Preview {
     bytes: u64,
     /// Those that would lose the most.
     services: Vec<Loss>,
+    /// How many further services would lose records.
+    more_services: usize,
     /// For how long the change could be undone.
     grace: String,
     /// What it was compared with. Send it with the change.
@@ -305,6 +307,7 @@ async fn preview(
         }
         let losses = losses.into_iter().into_grouping_map().sum();
         let records = losses.values().sum();
+        let more_services = losses.len().saturating_sub(PREVIEWED_SERVICES_MAX);
         let most = losses
             .into_iter()
             .k_largest_by_key(PREVIEWED_SERVICES_MAX, |it| it.1);
@@ -318,6 +321,7 @@ async fn preview(
                     records,
                 })
                 .collect(),
+            more_services,
             grace: humantime::format_duration(catalog.settings().grace).to_string(),
             removed_rules: (current.rules.iter().filter(|it| !policy.rules.contains(it)))
                 .cloned()

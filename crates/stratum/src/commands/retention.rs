@@ -309,12 +309,13 @@ impl Way {
             .map(|it| format!("\nIt would remove the rule {it}"));
         let records = |of: &Value| counted(of["records"].as_u64().unwrap_or_default(), "record");
         let text = |value: &Value| inert(value.as_str().unwrap_or_default());
-        let services = preview["services"]
+        let all = preview["services"]
             .as_array()
-            .into_iter()
-            .flatten()
-            .take(10);
-        let lines = services.map(|it| {
+            .map_or(&[][..], Vec::as_slice);
+        let (services, unlisted) = all.split_at(all.len().min(10));
+        let more = unlisted.len() as u64 + preview["more_services"].as_u64().unwrap_or_default();
+        let more = (more > 0).then(|| format!("\n  and {}", counted(more, "more service")));
+        let lines = services.iter().map(|it| {
             format!(
                 "\n  {}/{}: {}",
                 text(&it["tenant"]),
@@ -327,7 +328,7 @@ impl Way {
             records(&preview),
             size(preview["bytes"].as_u64().unwrap_or_default()),
             text(&preview["grace"]),
-            String::from_iter(lines.chain(removed)),
+            String::from_iter(lines.chain(more).chain(removed)),
         ))
     }
 

@@ -10,10 +10,16 @@ use itertools::Itertools;
 use stratum_catalog::{Catalog, Snapshot};
 use stratum_http::failure::Failure;
 use stratum_model::{Nanos, Signal, Tenant, TimeRange};
-use stratum_plan::{Extraction, Fixed, Measure, Output, Predicate, Scalar, ScanRequest, SortKey};
+use stratum_plan::{
+    AttributeMap, Column, Extraction, Fixed, Measure, Output, Predicate, Scalar, ScanRequest,
+    SortKey,
+};
 use stratum_query::{QueryError, QueryOptions};
 use stratum_query_api::search::range::Now;
 use stratum_query_http::Queries;
+
+/// Few, since each may have a megabyte.
+const SAMPLE_ROWS: usize = 32;
 
 pub struct Meter {
     queries: Queries,
@@ -97,14 +103,8 @@ impl Meter {
         service: &str,
         limit: usize,
     ) -> Result<Vec<(String, u64)>, Failure> {
-        let text = if signal == Signal::Logs {
-            Fixed::Body
-        } else {
-            Fixed::Name
-        };
-        let keys = vec![Scalar::from(text).extract(Extraction::Pattern)];
         let request = counts_by(
-            keys,
+            vec![pattern_of(signal)],
             signal,
             times,
             Predicate::equals(Fixed::Service, service),
@@ -117,6 +117,43 @@ impl Meter {
             .map(Option::unwrap_or_default)
             .zip(numbers(&counts, 1))
             .collect())
+    }
+
+    /// The pattern of each of the newest few matches, and the length of its texts.
+    pub async fn lengths(
+        &self,
+        signal: Signal,
+        times: TimeRange,
+        predicate: Predicate,
+    ) -> Result<Vec<(String, usize)>, Failure> {
+        let own: &[Fixed] = match signal {
+            Signal::Logs => &[Fixed::Body],
+            Signal::Spans => &[
+                Fixed::Name,
+                Fixed::StatusMessage,
+                Fixed::Events,
+                Fixed::Links,
+            ],
+        };
+        let attributes = Scalar::Column(Column::Whole(AttributeMap::Attributes));
+        let mut columns = vec![
+            Fixed::Time.into(),
+            pattern_of(signal),
+            attributes.extract(Extraction::Values),
+        ];
+        columns.extend(own.iter().map(|&it| Scalar::from(it)));
+        let request = ScanRequest::new(signal, times, predicate, Output::Rows(columns));
+        let request = request
+            .ordered_by([SortKey::descending(0)])
+            .limited_to(SAMPLE_ROWS);
+        let rows = self.scan(&self.queries.tenant, request).await?;
+        let mut lengths = Vec::from_iter(texts(&rows, 1).map(|it| (it.unwrap_or_default(), 0)));
+        for column in &rows.columns()[2..] {
+            for (row, text) in lengths.iter_mut().zip(column.as_string_view()) {
+                row.1 += text.map_or(0, str::len);
+            }
+        }
+        Ok(lengths)
     }
 
     async fn scan(&self, tenant: &Tenant, request: ScanRequest) -> Result<RecordBatch, QueryError> {
@@ -135,6 +172,15 @@ impl Meter {
             ..QueryOptions::default()
         }
     }
+}
+
+/// Of a log's body, or of a span's name.
+pub fn pattern_of(signal: Signal) -> Scalar {
+    let text = match signal {
+        Signal::Logs => Fixed::Body,
+        Signal::Spans => Fixed::Name,
+    };
+    Scalar::from(text).extract(Extraction::Pattern)
 }
 
 fn counts_by(

@@ -1,5 +1,6 @@
 //! `/api/v1/usage`: what each tenant, service and pattern stores, and what that costs.
 
+mod lengths;
 mod meter;
 
 use std::{cmp::Reverse, collections::HashMap, fmt::Write, ops::AddAssign};
@@ -25,6 +26,7 @@ use stratum_plan::{Fixed, Predicate};
 use stratum_query_api::search::range::read_range;
 use stratum_search::format_time;
 
+use self::lengths::Lengths;
 pub use self::meter::Meter;
 use crate::{AppState, state::DescribedRouter};
 
@@ -236,7 +238,7 @@ async fn by_service(
     Ok(services)
 }
 
-/// The records of one service are taken to be equally large.
+/// Patterns share their service's bytes by the lengths of their records.
 async fn by_pattern(
     meter: &Meter,
     times: TimeRange,
@@ -244,11 +246,14 @@ async fn by_pattern(
 ) -> Result<Vec<OfPattern>, Failure> {
     let mut patterns = Vec::new();
     for (signal, all) in [(Signal::Logs, of.logs), (Signal::Spans, of.spans)] {
-        for (pattern, records) in meter
+        let counts = meter
             .patterns(signal, times, &of.service, LISTED_MAX)
-            .await?
-        {
-            let share = records as f64 / all.records as f64;
+            .await?;
+        let lengths =
+            Lengths::estimate(meter, (signal, times), &of.service, &counts, all.records).await?;
+        let total = lengths.total(&counts, all.records);
+        for (pattern, records) in counts {
+            let share = records as f64 * lengths.of(&pattern) / total;
             let amount = Amount {
                 records,
                 bytes: (all.bytes as f64 * share) as u64,
