@@ -78,6 +78,14 @@ export async function copyLink(page: Page) {
   return read();
 }
 
+/** From now on, every snapshot that the page names has expired. */
+export const expire = (page: Page) =>
+  page.route(/\/api\/v1\/(search|sql)/, (route) =>
+    route.request().postDataJSON().snapshot === undefined
+      ? route.fallback()
+      : route.fulfill({ status: 410, json: { error: "the snapshot has expired" } }),
+  );
+
 export const address = (path: string, params: Record<string, string>) => `${path}?${new URLSearchParams(params)}`;
 
 /** The cells of a table that are drawn. */

@@ -19,21 +19,20 @@ import { heldBy, writeRange } from "../url/pin";
 import type { Route } from "../url/route";
 import { ERROR_SHARE_BAD } from "./health";
 import { useCalls, useOverview } from "./queries";
+import { requestFilter, requestKinds } from "./requests";
 import { Estimate } from "./ServiceMap";
 
 /** Of the busiest lines of a table, and again of the others that fail. */
 const LINES_MAX = 15;
 const ENDPOINTS_MAX = 1000;
 const RELEASES_MAX = 20;
-/** Spans that only wait for another service, or are steps within this one, are no endpoints. */
-const ENDPOINTS = "-kind:(client OR producer OR internal)";
 
 interface Line {
   name: string;
   to: Route;
   count: number;
   errors: number;
-  nanos: number;
+  nanos: number | null;
 }
 
 export function ServicePage({ service }: { service: string }) {
@@ -46,15 +45,20 @@ export function ServicePage({ service }: { service: string }) {
     ...heldBy(params),
     allow_partial: Boolean(params.partial),
   });
-  const latency = useTable(scope, [ENDPOINTS], "p50(duration), p95(duration) by time()");
-  const endpoints = useTable(scope, [ENDPOINTS], `count(), p95(duration) by name | limit ${ENDPOINTS_MAX}`);
-  const failures = useTable(scope, [ENDPOINTS, "status:error"], `count() by name | limit ${ENDPOINTS_MAX}`);
+  const kinds = useTable(scope, [], "count() by kind");
+  const present = kinds.data?.rows.map(([kind]) => kind) ?? [];
+  const requests = requestKinds(present);
+  const [measured, filter] = [kinds.data && scope, requestFilter(requests)];
+  const latency = useTable(measured, [filter], "p50(duration), p95(duration) by time()");
+  const endpoints = useOperations(measured, filter);
+  const hasOthers = present.some((kind) => !requests.kinds.includes(kind as string));
+  const others = useOperations(hasOthers ? measured : undefined, `-${filter}`);
   // Counts by step come from summaries, where the exact first time would read every span.
   const versions = useTable(scope, ["resource.service.version:*"], "count() by resource.service.version, time()");
   const { data: links, error: linksError } = useCalls(scope);
 
-  const answers = [overview.data, latency.data, endpoints.data, failures.data, versions.data];
-  const error = overview.error ?? latency.error ?? endpoints.error ?? failures.error ?? versions.error;
+  const queries = [overview, kinds, latency, ...endpoints.queries, ...others.queries, versions];
+  const [answers, error] = [queries.map((it) => it.data), queries.find((it) => it.error)?.error];
   const counted = (versions.data?.rows ?? []) as [string, string][];
   const firstSeen = new Map(counted.toReversed().map(([label, time]) => [label, Date.parse(time)]));
   const releases = [...firstSeen]
@@ -63,10 +67,9 @@ export function ServicePage({ service }: { service: string }) {
     .slice(-RELEASES_MAX);
   // Those that are there when the traffic begins are not news.
   const marks = releases.filter(({ ms }) => ms - Date.parse(counted[0]![1]) > 2 * (overview.data?.step_ms ?? 0));
-  const errors = new Map(failures.data?.rows as [string | null, number][]);
   const explore = (view: api.Signal): Route => ({ view, params: { q: query, ...range } });
   const findCause = (interval: Interval) => {
-    const { view, params } = rowsRoute(scope!, ENDPOINTS);
+    const { view, params } = rowsRoute(scope!, filter);
     navigate({
       view,
       params: { ...params, as: "latency", spike: writeRange(within(interval, scope!)), why: "1" },
@@ -82,15 +85,6 @@ export function ServicePage({ service }: { service: string }) {
         errors: call.errorCount,
         nanos: call.meanDurationNanos,
       }));
-  const endpointLines =
-    failures.data &&
-    (endpoints.data?.rows as [string | null, number, number][] | undefined)?.map(([name, count, nanos]) => ({
-      name: name || "(unnamed)",
-      to: rowsRoute(scope!, ENDPOINTS, name === null ? "-name:*" : only("name", name)),
-      count,
-      errors: errors.get(name) ?? 0,
-      nanos,
-    }));
   return (
     <>
       <div className="bar toolbar">
@@ -131,7 +125,8 @@ export function ServicePage({ service }: { service: string }) {
             )}
           </section>
           <div className="service-tables">
-            <Lines title="Endpoints" measure="p95" lines={endpointLines} lengthMs={lengthMs} />
+            <Lines title="Endpoints" measure="p95" lines={endpoints.lines} lengthMs={lengthMs} />
+            {hasOthers && <Lines title="Other spans" measure="p95" lines={others.lines} lengthMs={lengthMs} />}
             {linksError ? (
               <Failure error={linksError} />
             ) : (
@@ -141,6 +136,11 @@ export function ServicePage({ service }: { service: string }) {
               </>
             )}
           </div>
+          {requests.remark && (
+            <p className="aside" role="note">
+              This service has {requests.remark}, so its latency and endpoints are those of <code>{filter}</code>.
+            </p>
+          )}
           {links?.share && (
             <p className="aside">
               Callers and callees: <Estimate share={links.share} />
@@ -163,6 +163,23 @@ function useTable(scope: api.Scope | undefined, filters: string[], stats: string
     queryKey: ["table", request],
     queryFn: request ? ({ signal }) => api.table(request, signal) : skipToken,
   });
+}
+
+/** A line for each name among the spans that pass the filter. */
+function useOperations(scope: api.Scope | undefined, filter: string) {
+  const all = useTable(scope, [filter], `count(), p95(duration) by name | limit ${ENDPOINTS_MAX}`);
+  const failures = useTable(scope, [filter, "status:error"], `count() by name | limit ${ENDPOINTS_MAX}`);
+  const errors = new Map(failures.data?.rows as [string | null, number][]);
+  const lines =
+    failures.data &&
+    (all.data?.rows as [string | null, number, number][] | undefined)?.map(([name, count, nanos]): Line => ({
+      name: name || "(unnamed)",
+      to: rowsRoute(scope!, filter, name === null ? "-name:*" : only("name", name)),
+      count,
+      errors: errors.get(name) ?? 0,
+      nanos,
+    }));
+  return { lines, queries: [all, failures] };
 }
 
 function Lines({
@@ -204,7 +221,7 @@ function Lines({
             </th>
             <td>{rate(count, lengthMs)}</td>
             <td className={isBad({ errors, count }) ? "bad" : undefined}>{percent(errors / count)}</td>
-            <td>{duration(nanos)}</td>
+            <td>{nanos === null ? "–" : duration(nanos)}</td>
           </tr>
         ))}
       </tbody>

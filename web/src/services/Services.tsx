@@ -22,6 +22,7 @@ import { heldBy } from "../url/pin";
 import { type Route } from "../url/route";
 import { ERROR_SHARE_BAD, rank, type Health, type Order, type Trend } from "./health";
 import { useHealth, useTrends } from "./queries";
+import { requestFilter } from "./requests";
 import { ServiceMap } from "./ServiceMap";
 import { ServicePage } from "./ServicePage";
 
@@ -47,10 +48,7 @@ function AllServices() {
     return rank(named ?? [], order);
   }, [services, filter, order]);
   const shown = params.map ? [] : matching.slice(page * PAGE_SERVICES, (page + 1) * PAGE_SERVICES);
-  const trends = useTrends(
-    health,
-    shown.map(({ service }) => service),
-  );
+  const trends = useTrends(health, shown);
 
   const finder = useRef<HTMLInputElement>(null);
   useShortcuts({ "/": () => finder.current!.focus() });
@@ -66,7 +64,7 @@ function AllServices() {
     </th>
   );
   const table = () => ({
-    columns: ["service", signal, "errors", "p95_ns"],
+    columns: ["service", signal === "logs" ? "logs" : "requests", "errors", "p95_ns"],
     types: ["text", "integer", "integer", "float"],
     rows: matching.map(({ service, total, errors, p95 }) => [service, total, errors, p95 ?? null]),
   });
@@ -132,7 +130,7 @@ function AllServices() {
                 <thead>
                   <tr>
                     {heading(order === "worst" ? "Service, worst first" : "Service", "name")}
-                    {heading("Rate", "rate")}
+                    {heading(signal === "logs" ? "Rate" : "Requests", "rate")}
                     {heading("Errors", "errors")}
                     {signal === "spans" && heading("p95", "p95")}
                     <th />
@@ -201,15 +199,27 @@ function ServiceRow({
   lengthMs: number;
   range: Route["params"];
 }) {
-  const { service, total, errors, p95 } = health;
+  const { service, total, errors, p95, requests, otherErrors } = health;
   const query = term("service", service);
   const explore = (view: api.Signal): Route => ({ view, params: { q: query, ...range } });
-  const counted = (...filters: string[]) => rowsRoute({ ...scope, query }, ...filters);
+  const measured = requests ? [requestFilter(requests)] : [];
+  const counted = (...filters: string[]) => rowsRoute({ ...scope, query }, ...measured, ...filters);
   const isBad = errors / total > ERROR_SHARE_BAD;
   return (
     <tr>
       <th className="clip" scope="row">
         <Link to={scope.signal === "spans" ? changed({ service }) : explore("logs")}>{service}</Link>
+        {requests?.remark && <small>{requests.remark}</small>}
+        {otherErrors > 0 && (
+          <small>
+            <Link
+              title="Show the failed spans that are no requests, such as calls and background work"
+              to={rowsRoute({ ...scope, query }, `-${measured[0]}`, "status:error")}
+            >
+              {plural(otherErrors, "other error")}
+            </Link>
+          </small>
+        )}
       </th>
       <td>
         <Link to={counted()}>
@@ -230,7 +240,7 @@ function ServiceRow({
             title="Show the spans that are this slow"
             to={p95 ? counted(`duration>=${Math.floor(p95 / PERCENTILE_FACTOR_MAX / 1000)}us`) : counted()}
           >
-            <span>{p95 === undefined ? "…" : duration(p95)}</span>
+            <span>{p95 === undefined ? "…" : p95 === null ? "–" : duration(p95)}</span>
             <Sparkline values={trend?.p95} color="--series-2" />
           </Link>
         </td>

@@ -3,11 +3,11 @@
 import { keepPreviousData, skipToken, useQuery } from "@tanstack/react-query";
 import { useMemo } from "react";
 import { fetchCalls } from "../api/calls";
-import { pause, TYPING_PAUSE_MS } from "../api/request";
-import { elapsed, histogram, pin, rounded, type Scope } from "../api/search";
+import { orNewest, pause, TYPING_PAUSE_MS } from "../api/request";
+import { elapsed, histogram, pin, reachesAhead, rounded, type Scope } from "../api/search";
 import { runSql } from "../api/sql";
 import { refreshes } from "../url/route";
-import { healthSql, summarise, trends } from "./health";
+import { measureSql, summarise, totalsSql, trends, type Health } from "./health";
 
 const BUCKETS = 130;
 /** A sparkline is small, and with a point for every bar it is all noise. */
@@ -42,41 +42,42 @@ export function useCalls(scope?: Scope) {
 /** Every service's figures for the whole range. */
 export function useHealth(asked: Scope) {
   const { scope, ...rest } = useOverview(asked);
-  const counts = useQuery(sqlQuery(scope, scope && healthSql(scope, "counts")));
-  const p95s = useQuery(
-    sqlQuery(scope, scope?.signal === "spans" && counts.data ? healthSql(scope, "p95") : undefined),
-  );
-  const services = useMemo(() => counts.data && summarise(counts.data.rows, p95s.data?.rows), [counts.data, p95s.data]);
+  const counts = useQuery(sqlQuery(scope, totalsSql));
+  const counted = useMemo(() => counts.data && summarise(asked.signal, counts.data.rows), [counts.data]);
+  const hasP95s = asked.signal === "spans" && counted?.length;
+  const p95s = useQuery(sqlQuery(scope, hasP95s ? (scope) => measureSql(scope, "p95", counted) : undefined));
+  const services = useMemo(() => {
+    const byService = new Map(p95s.data?.rows as [string, number][]);
+    return counted?.map((it): Health => ({ ...it, p95: byService.get(it.service) }));
+  }, [counted, p95s.data]);
   return { ...rest, scope, counts, p95s, services };
 }
 
 /** The sparklines of a few services. */
-export function useTrends({ overview, scope, elapsed, p95s }: ReturnType<typeof useHealth>, services: string[]) {
-  const over =
-    overview.data && services.length > 0
-      ? { stepMs: overview.data.step_ms * BARS_PER_POINT, services: services.toSorted() }
-      : undefined;
+export function useTrends({ overview, scope, elapsed, p95s }: ReturnType<typeof useHealth>, services: Health[]) {
+  const stepMs = overview.data && services.length > 0 ? overview.data.step_ms * BARS_PER_POINT : undefined;
   const useMeasure = (measure: "counts" | "p95", isDue: boolean) => {
-    const sql = scope && over && isDue ? healthSql(scope, measure, over) : undefined;
-    const { data, error } = useQuery({ ...sqlQuery(scope, sql, TYPING_PAUSE_MS), placeholderData: keepPreviousData });
+    const sqlOf = stepMs && isDue ? (scope: Scope) => measureSql(scope, measure, services, stepMs) : undefined;
+    const { data, error } = useQuery({ ...sqlQuery(scope, sqlOf, TYPING_PAUSE_MS), placeholderData: keepPreviousData });
     // Lines stay while the filter changes, but not when the range does.
     return { data: JSON.stringify(data?.scope) === JSON.stringify(scope) ? data : undefined, error };
   };
   const [counts, percentiles] = [useMeasure("counts", true), useMeasure("p95", Boolean(p95s.data))];
   return {
-    lines: over && elapsed && trends(elapsed, over.stepMs, counts.data?.rows, percentiles.data?.rows),
+    lines: stepMs && elapsed ? trends(elapsed, stepMs, counts.data?.rows, percentiles.data?.rows) : undefined,
     answers: [counts.data, percentiles.data],
     error: counts.error ?? percentiles.error,
   };
 }
 
-function sqlQuery(scope: Scope | undefined, sql: string | undefined, pauseMs = 0) {
+/** As a search does, it outlives its snapshot by reading the newest, and ends where the expired one did. */
+function sqlQuery(scope: Scope | undefined, sqlOf: ((scope: Scope) => string) | undefined, pauseMs = 0) {
+  const sql = scope && sqlOf?.(scope);
   const ask = async ({ signal }: { signal: AbortSignal }) => {
     await pause(pauseMs);
-    return {
-      scope,
-      ...(await runSql({ sql: sql!, snapshot: scope?.snapshot, allow_partial: scope?.allow_partial }, signal)),
-    };
+    const { snapshot, allow_partial, until } = scope!;
+    const ended = reachesAhead(scope!) ? { sql: sqlOf!({ ...scope!, to: until }) } : {};
+    return { scope, ...(await orNewest({ sql: sql!, snapshot, allow_partial }, (it) => runSql(it, signal), ended)) };
   };
   return { queryKey: ["health", scope, sql], queryFn: sql ? ask : skipToken } as const;
 }
