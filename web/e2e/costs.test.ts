@@ -5,7 +5,7 @@ import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { afterAll, beforeAll, expect, test } from "vitest";
-import { setUp } from "./browser";
+import { press, setUp } from "./browser";
 import { logs } from "./otlp";
 
 const folder = mkdtempSync(join(tmpdir(), "stratum-costs-"));
@@ -50,4 +50,25 @@ test("a limited key sees the rules that apply to its records, and no others", as
   const searches = await page.getByLabel("Search", { exact: true }).all();
   expect(await Promise.all(searches.map((it) => it.inputValue()))).toEqual(["level:debug"]);
   expect(rest).toMatch(/^90d(ays)?$/);
+});
+
+test("a rule that is typed outlives a change of the key, and joins the rules that the first could not see", async () => {
+  const page = await openAs("cart", "/storage?tab=retention");
+  await press(page, "Add a rule");
+  await page.getByLabel("Search", { exact: true }).last().fill("service:cart");
+  await press(page, "Preview the change");
+  await press(page, "Enter a key");
+  await page.getByLabel("Key", { exact: true }).fill("root");
+  await page.keyboard.press("Enter");
+  const searches = () =>
+    page.getByLabel("Search", { exact: true }).evaluateAll((all) => all.map((it) => (it as HTMLInputElement).value));
+  const all = ["service:ledger", "level:debug", "service:cart"];
+  await expect.poll(searches).toEqual(all);
+  await press(page, "Usage");
+  await press(page, "Retention");
+  await press(page, "Preview the change");
+  expect(await page.getByRole("list", { name: "Changes" }).textContent()).toBe("Added as rule 3 service:cart = 3d");
+  await press(page, "Change it");
+  await page.getByText("Not saved yet").waitFor({ state: "detached" });
+  expect(await searches()).toEqual(all);
 });

@@ -82,12 +82,32 @@ test("a lone m is refused, and a change cannot undo someone else's", async () =>
   await second.getByRole("alert").getByText("someone else has changed").waitFor();
 
   await press(second, "Cancel");
+  await second.getByRole("status").getByText("saving keeps both").waitFor();
+  const lengths = second.getByLabel("Kept for", { exact: true });
+  expect(await Promise.all((await lengths.all()).map((it) => it.inputValue()))).toEqual(["90days", "3d"]);
+  await second.getByRole("button", { name: "Remove the rule" }).first().click();
   await press(second, "Preview the change");
-  await press(second, "Load the current rules");
-  await expect.poll(() => second.getByLabel("Kept for", { exact: true }).inputValue()).toBe("90days");
-  await press(second, "Remove the rule");
-  await press(second, "Preview the change");
-  await second.getByRole("dialog").getByText("service:ledger = 90days").waitFor();
+  const changes = second.getByRole("list", { name: "Changes" }).getByRole("listitem");
+  await expect
+    .poll(() => changes.allTextContents())
+    .toEqual(["Removed service:ledger = 90days", "Added as rule 1 level:debug = 3d"]);
+});
+
+test("patterns share a service's cost by their bytes", async () => {
+  await send("mixed", 2000, 0.5, "tick");
+  await send("mixed", 500, 1, `dumped ${"the whole cart and ".repeat(210)}`);
+  const page = await open("/storage?service=mixed");
+  const first = page.getByRole("table", { name: "Patterns" }).locator("tbody tr").first();
+  expect(await first.locator("td").first().innerText()).toBe("500");
+  expect(parseInt(await first.getByText("%").innerText())).toBeGreaterThan(95);
+});
+
+test("a preview says what the services that it does not list would lose", async () => {
+  await Promise.all(Array.from({ length: 103 }, (_, number) => send(`small-${number}`, 2, 9, "old")));
+  const page = await open("/storage?tab=retention");
+  await page.getByLabel("Others are kept for").fill("8h");
+  await press(page, "Preview the change");
+  await page.getByRole("dialog").getByText("And 3 more services, which would lose 6 records.").waitFor();
 });
 
 test("a purge begins only when its dry run is confirmed, and its search stays out of the address", async () => {

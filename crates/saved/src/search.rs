@@ -1,5 +1,7 @@
 //! A search that has a name.
 
+use std::collections::BTreeMap;
+
 use schemars::JsonSchema;
 use serde::Deserialize;
 
@@ -18,6 +20,9 @@ pub struct SavedSearch {
     pub from: Option<String>,
     pub to: Option<String>,
     pub description: Option<String>,
+    /// How the web UI shows it, as parameters of its address: `{"as": "patterns"}`.
+    #[serde(default)]
+    pub view: BTreeMap<String, String>,
     /// The services that it is about, as names with `*`. Whoever is limited to some sees it only if those cover these.
     pub services: Option<Vec<String>>,
 }

@@ -2,20 +2,22 @@
 
 import "../saved/saved.css";
 import "./alerts.css";
-import { useQuery } from "@tanstack/react-query";
+import { useQuery, useQueryClient } from "@tanstack/react-query";
+import { useEffect } from "react";
 import * as api from "../api/saved";
 import { filtersOf } from "../records/filters";
 import { POLL_MS, useEditing, useFollowed } from "../saved/drafts";
 import { Outdated } from "../saved/Outdated";
-import { exactDuration } from "../time/format";
+import { exactDuration, fullTime, timeZone } from "../time/format";
 import { Failure, Loading, Notice } from "../ui/Notice";
 import { figure, whole } from "../ui/numbers";
 import { amend, Link, useRoute } from "../url/navigation";
 import { AlertList } from "./AlertList";
-import { judgesDuration } from "./limits";
+import { judgesCount, judgesDuration } from "./limits";
 import { RuleEditor } from "./RuleEditor";
 
 const SHOWN_MAX = 300;
+const GROUPS_NAMED_MAX = 5;
 const WORST_FIRST = ["failing", "firing", "pending", "new", "ok"];
 
 export function Alerts() {
@@ -83,16 +85,11 @@ export function Alerts() {
       <ul className="saved-list" aria-label="Rules">
         {found.slice(0, SHOWN_MAX).map(({ name, document }) => (
           <li key={name}>
-            <State of={statusOf(name)} />
+            <State of={statusOf(name)} rule={document} />
             <Link to={{ view: "alerts", params: { name } }}>{name}</Link>
             <span className="clip mono muted">{document.query}</span>
             <span className="grow rule-condition">{conditionOf(document)}</span>
-            <span className="clip">
-              {statusOf(name)
-                ?.firing.slice(0, 5)
-                .map((it) => Object.values(it.labels).join(" "))
-                .join(", ")}
-            </span>
+            <span className="clip">{groupsOf(statusOf(name)?.firing ?? [])}</span>
           </li>
         ))}
       </ul>
@@ -106,13 +103,29 @@ export function Alerts() {
 /** The rule that the address names, or a new one of its search. */
 function OneRule({ id, stored, status }: { id: string; stored?: api.Item<"alerts">; status?: api.RuleStatus }) {
   const { params } = useRoute();
-  const editing = useEditing("alerts", id, stored);
+  const [editing, zone] = [useEditing("alerts", id, stored), timeZone.use()];
   const signal = params.signal === "spans" ? "spans" : "logs";
   const blank: api.AlertRule = { query: params.q!, signal, filters: filtersOf(params), window: "5m", every: "30s" };
   const draft = editing.draft ?? (params.name ? stored : { name: "", document: blank });
+  // The chart and the preview follow the state.
+  const client = useQueryClient();
+  const alerts = JSON.stringify([status?.state, status?.firing.map((it) => it.began), status?.history[0]?.ended]);
+  useEffect(() => () => void client.invalidateQueries({ queryKey: ["rule"] }), [alerts]);
   if (!draft) return <Notice title="No rule has this name" />;
   return (
-    <RuleEditor editing={editing} draft={draft} isNew={!params.name} badge={<State of={status} />}>
+    <RuleEditor
+      editing={editing}
+      draft={draft}
+      isNew={!params.name}
+      badge={stored && <State of={status} rule={stored.document} />}
+    >
+      {status?.judged_from && (
+        <p className="muted rule-note">
+          Late records can still raise an alert in windows that end from{" "}
+          {fullTime(Date.parse(status.judged_from), zone).replace(/\.\d+$/, "")} on. A change of the condition closes
+          all but the newest.
+        </p>
+      )}
       {status && status.firing.length + status.history.length > 0 && (
         <>
           <h3>Its alerts</h3>
@@ -135,9 +148,15 @@ function conditionOf(rule: api.AlertRule): string {
   return `${causes.filter(Boolean).join(" or ")} in ${window}`;
 }
 
-const State = ({ of }: { of?: api.RuleStatus }) =>
+function groupsOf(firing: api.Alert[]): string {
+  const named = firing.slice(0, GROUPS_NAMED_MAX).map((it) => Object.values(it.labels).join(" "));
+  return (firing.length > named.length ? `${whole(firing.length)} groups, such as ` : "") + named.join(", ");
+}
+
+/** A count of no rows is 0, and the rule has judged that. Any other measure of no rows is nothing to judge. */
+const State = ({ of, rule }: { of?: api.RuleStatus; rule: api.AlertRule }) =>
   of && (
     <span className="rule-state" data-state={of.state}>
-      {of.state === "ok" && of.no_data ? "no data" : of.state}
+      {of.state !== "ok" || !of.no_data ? of.state : judgesCount(rule) ? "ok: 0 rows" : "no data"}
     </span>
   );

@@ -5,10 +5,13 @@ import { pause } from "../api/request";
 import type { AlertRule } from "../api/saved";
 import * as api from "../api/search";
 import { byTime, leadingMeasure } from "../records/steps";
+import { POLL_MS } from "../saved/drafts";
 import type { Limits } from "../table/chart";
 import { ResultChart } from "../table/ResultChart";
+import { lengthMs } from "../time/format";
 import { Caveats } from "../ui/Cost";
 import { Loading } from "../ui/Notice";
+import { refreshes } from "../url/route";
 
 /** Few enough that a rule with thousands of groups stays within a search's limit on those. */
 const WINDOWS = 24;
@@ -24,7 +27,7 @@ export function RuleChart({ rule }: { rule: AlertRule }) {
     <>
       <h3>The last {WINDOWS} windows</h3>
       <div className="pane rule-chart">
-        <Measure scope={scope} measure={leadingMeasure(rule.query)} limits={rule} />
+        <Measure scope={scope} measure={leadingMeasure(rule.query)} limits={rule} everyMs={lengthMs(rule.every)} />
       </div>
       {rule.every !== rule.window && (
         <p className="muted rule-note">
@@ -35,9 +38,20 @@ export function RuleChart({ rule }: { rule: AlertRule }) {
   );
 }
 
-function Measure({ scope, measure, limits }: { scope: api.Scope; measure: number; limits: Limits }) {
+function Measure({
+  scope,
+  measure,
+  limits,
+  everyMs,
+}: {
+  scope: api.Scope;
+  measure: number;
+  limits: Limits;
+  everyMs: number;
+}) {
   const { data, error } = useQuery({
-    queryKey: ["rule-chart", scope],
+    queryKey: ["rule", "chart", scope, refreshes.use()],
+    refetchInterval: Math.max(everyMs, POLL_MS),
     queryFn: ({ signal }) => pause(TYPING_PAUSE_MS).then(() => api.table(scope, signal)),
     select: (table) => onlyMeasure(table, measure),
   });

@@ -4,6 +4,7 @@ import { skipToken, useQuery } from "@tanstack/react-query";
 import { useState, type ReactNode } from "react";
 import { pause } from "../api/request";
 import * as api from "../api/saved";
+import { FilterChips } from "../records/FilterChips";
 import { onlyServices } from "../records/filters";
 import type { Editing } from "../saved/drafts";
 import { exploreRoute } from "../saved/queries";
@@ -11,6 +12,7 @@ import { duration, lengthMs } from "../time/format";
 import { Choice } from "../ui/Choice";
 import { Loading } from "../ui/Notice";
 import { Link, navigate } from "../url/navigation";
+import { refreshes } from "../url/route";
 import { AlertList } from "./AlertList";
 import { LimitInput } from "./LimitInput";
 import { judgesDuration } from "./limits";
@@ -28,6 +30,24 @@ interface Props {
   children: ReactNode;
 }
 
+const LABELS = {
+  window: "Over",
+  every: "Every",
+  for: "For",
+  above: "Above",
+  below: "Below",
+  no_data: "Or without data",
+  description: "Description",
+  query: "Query",
+};
+const FIELD = new RegExp(`^(${Object.keys(LABELS).join("|")})(?=[:,])|\`(${Object.keys(LABELS).join("|")})\``, "g");
+
+/** The server speaks of a document's fields and lines, and the form has neither. */
+const inFormsWords = (message: string) =>
+  message
+    .replace(/ at line \d+ column \d+$/, "")
+    .replace(FIELD, (_, first?: keyof typeof LABELS, named?: keyof typeof LABELS) => `“${LABELS[(first ?? named)!]}”`);
+
 const showList = () => navigate({ view: "alerts", params: {} });
 
 export function RuleEditor({ editing, draft, isNew, badge, children }: Props) {
@@ -41,19 +61,20 @@ export function RuleEditor({ editing, draft, isNew, badge, children }: Props) {
   // A search has no `services`, so it needs a filter to read what the rule does.
   const asSearch = rule.services ? { ...rule, filters: [...(rule.filters ?? []), onlyServices(rule.services)] } : rule;
   const edit = (changes: Partial<api.AlertRule>) => editing.setDraft({ ...draft, document: { ...rule, ...changes } });
-  const length = (key: "window" | "every" | "for", label: string) => (
+  const length = (key: "window" | "every" | "for") => (
     <label>
-      {label}
+      {LABELS[key]}
       <input
-        placeholder="0s"
+        placeholder={key === "for" ? "0s" : "5m"}
+        required={key !== "for"}
         value={rule[key] ?? ""}
-        onChange={({ target }) => edit({ [key]: target.value || undefined })}
+        onChange={({ target }) => edit({ [key]: target.value.trim() ? target.value : undefined })}
       />
     </label>
   );
-  const limit = (key: "above" | "below", label: string) => (
+  const limit = (key: "above" | "below") => (
     <LimitInput
-      label={label}
+      label={LABELS[key]}
       value={rule[key]}
       isDuration={judgesDuration(rule)}
       onChange={(it) => edit({ [key]: it })}
@@ -65,7 +86,7 @@ export function RuleEditor({ editing, draft, isNew, badge, children }: Props) {
         key={cancels}
         onSubmit={(event) => {
           event.preventDefault();
-          editing.save(draft, showList);
+          editing.save(isNew ? { ...draft, name: draft.name.trim() } : draft, showList);
         }}
       >
         <div className="rule-row">
@@ -78,19 +99,24 @@ export function RuleEditor({ editing, draft, isNew, badge, children }: Props) {
               aria-label="Name"
               placeholder="The rule's name"
               required
+              pattern=".*\S.*"
               value={draft.name}
               onChange={({ target }) => editing.setDraft({ ...draft, name: target.value })}
             />
           )}
-          {draft.revision && (
-            <button type="button" onClick={() => confirm(`Delete ${draft.name}?`) && editing.remove(draft, showList)}>
+          {!isNew && (
+            <button
+              type="button"
+              disabled={editing.isPending}
+              onClick={() => confirm(`Delete ${draft.name}?`) && editing.remove(draft, showList)}
+            >
               Delete
             </button>
           )}
           {editing.draft && (
             <>
               <span className="kind">Not saved yet</span>
-              <button type="button" onClick={cancel}>
+              <button type="button" disabled={editing.isPending} onClick={cancel}>
                 Cancel
               </button>
             </>
@@ -114,39 +140,37 @@ export function RuleEditor({ editing, draft, isNew, badge, children }: Props) {
             value={rule.query}
             onChange={({ target }) => edit({ query: target.value })}
           />
-          {rule.filters?.map((filter) => (
-            <code key={filter}>{filter}</code>
-          ))}
+          <FilterChips filters={rule.filters ?? []} onChange={(filters) => edit({ filters })} />
           {rule.services && <span className="muted">Only in {rule.services.join(", ")}</span>}
           <Link to={exploreRoute(asSearch, {})}>Open in Explore</Link>
         </div>
         <div className="rule-row">
-          {limit("above", "Above")}
-          {limit("below", "Below")}
-          {length("window", "Over")}
-          {length("every", "Every")}
-          {length("for", "For")}
+          {limit("above")}
+          {limit("below")}
+          {length("window")}
+          {length("every")}
+          {length("for")}
           <label>
             <input
               type="checkbox"
               checked={rule.no_data ?? false}
               onChange={({ target }) => edit({ no_data: target.checked || undefined })}
             />
-            Or without data
+            {LABELS.no_data}
           </label>
         </div>
         <div className="rule-row">
           <textarea
             className="grow"
             aria-label="Description"
-            placeholder="What it means, and what to do"
+            placeholder="What it means, and what to do. {{ $labels.service }} and {{ $value }} are filled in."
             value={rule.description ?? ""}
             onChange={({ target }) => edit({ description: target.value || undefined })}
           />
         </div>
         {editing.problem && (
           <p className="bad" role="alert">
-            {editing.problem}
+            {inFormsWords(editing.problem)}
           </p>
         )}
       </form>
@@ -160,9 +184,10 @@ export function RuleEditor({ editing, draft, isNew, badge, children }: Props) {
 function Preview({ rule }: { rule: api.AlertRule }) {
   const [from, setFrom] = useState("now-1h");
   const hasCondition = rule.above != null || rule.below != null || rule.no_data;
+  const isComplete = hasCondition && rule.window && rule.every;
   const { data, error } = useQuery({
-    queryKey: ["preview", rule, from],
-    queryFn: hasCondition
+    queryKey: ["rule", "preview", rule, from, refreshes.use()],
+    queryFn: isComplete
       ? ({ signal }) => pause(PREVIEW_PAUSE_MS).then(() => api.previewRule(rule, from, signal))
       : skipToken,
   });
@@ -178,10 +203,12 @@ function Preview({ rule }: { rule: api.AlertRule }) {
         />
         <span className="muted">{data && verdictOf(data, rule)}</span>
       </div>
-      {!hasCondition ? (
-        <p className="muted">Give a number for Above or Below.</p>
+      {!isComplete ? (
+        <p className="muted">
+          {hasCondition ? "Give a length for Over and Every." : "Give a number for Above or Below."}
+        </p>
       ) : error ? (
-        <p className="bad">{error.message}</p>
+        <p className="bad">{inFormsWords(error.message)}</p>
       ) : data ? (
         <AlertList label="Preview" alerts={data.alerts} />
       ) : (

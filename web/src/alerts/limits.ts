@@ -7,8 +7,12 @@ import { exactDuration, unitNanos } from "../time/format";
 const OF_DURATION = /^(min|max|sum|avg|p[\d.]+)\(\s*("?)duration(_ns)?\2\s*\)(\s+as\s.*)?$/i;
 
 /** Read from the search's text, since the list of rules runs none of them. */
+const measureOf = (query: string) => statsOf(query)?.measures[leadingMeasure(query)] ?? "";
+
 export const judgesDuration = ({ signal, query }: Searching) =>
-  signal === "spans" && OF_DURATION.test(statsOf(query)?.measures[leadingMeasure(query)] ?? "");
+  signal === "spans" && OF_DURATION.test(measureOf(query));
+
+export const judgesCount = ({ query }: Searching) => /^count(\(\s*\))?(\s+as\s.*)?$/i.test(measureOf(query));
 
 export const spellLimit = (limit: number, isDuration: boolean) => (isDuration ? exactDuration(limit) : String(limit));
 

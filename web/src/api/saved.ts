@@ -39,7 +39,7 @@ export interface AlertRule extends Searching {
 }
 
 interface Documents {
-  searches: Searching & Described;
+  searches: Searching & Described & { view?: Record<string, string | undefined> };
   dashboards: Dashboard;
   alerts: AlertRule;
 }
@@ -67,6 +67,8 @@ export interface RuleStatus {
   name: string;
   state: "failing" | "firing" | "pending" | "new" | "ok";
   no_data: boolean;
+  /** The end of the oldest window that late records can still make fire. */
+  judged_from?: string | null;
   delivery_error: string | null;
   firing: Alert[];
   history: Alert[];
@@ -88,15 +90,18 @@ const unchanged = ({ revision }: { revision?: number }): Record<string, string> 
 export const list = async <K extends Kind>(kind: K, signal: AbortSignal) =>
   (await requestJson<{ items: Item<K>[] }>(`/api/v1/saved/${kind}`, signal)).items;
 
-/** Whether a stored document is the one that was sent. The server adds a limited caller's `services`. */
-export function isAsSent(stored: object, sent: object): boolean {
+/** As JSON, whatever the order of their fields. */
+export function isSame(one: unknown, other: unknown): boolean {
   const inOrder = (_key: string, value: unknown) =>
     value?.constructor === Object
       ? Object.fromEntries(Object.entries(value).sort(([a], [b]) => (a < b ? -1 : 1)))
       : value;
-  const added = "services" in stored && { services: stored.services };
-  return JSON.stringify(stored, inOrder) === JSON.stringify({ ...added, ...sent }, inOrder);
+  return JSON.stringify(one, inOrder) === JSON.stringify(other, inOrder);
 }
+
+/** Whether a stored document is the one that was sent. The server adds a limited caller's `services`. */
+const isAsSent = (stored: object, sent: object) =>
+  isSame(stored, { ...("services" in stored && { services: stored.services }), ...sent });
 
 /** A change may have been made though its reply, or that of an earlier try, was lost. What is stored then decides. */
 async function change<K extends Kind>(kind: K, item: Item<K>, method: "PUT" | "DELETE") {

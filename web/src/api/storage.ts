@@ -38,8 +38,9 @@ export interface Preview {
   records: number;
   bytes: number;
   services: { tenant: string; service: string; records: number }[];
+  /** How many further services would lose records. */
+  more_services: number;
   grace: string;
-  removed_rules?: Rule[];
 }
 
 export interface PurgeRequest {

@@ -1,6 +1,7 @@
 // One dashboard. The address holds what the viewer has chosen, and the document what it opens with.
 
 import "./dashboards.css";
+import { useState } from "react";
 import type * as api from "../api/saved";
 import { ALL } from "../api/saved";
 import { RangePicker } from "../overview/RangePicker";
@@ -8,7 +9,7 @@ import { only } from "../records/filters";
 import type { Editing } from "../saved/drafts";
 import { dashboardRoute } from "../saved/queries";
 import { lengthMs } from "../time/format";
-import { absolute, rangeOf, type Range } from "../time/range";
+import { absolute, isRelative, rangeOf, type Range } from "../time/range";
 import { CopyButton } from "../ui/CopyButton";
 import { IconButton } from "../ui/Icon";
 import { Notice } from "../ui/Notice";
@@ -34,10 +35,19 @@ export function Board({ item, editing }: { item: api.Item<"dashboards">; editing
     value: params[`var.${it.field}`] ?? it.default ?? ALL,
   }));
   const filters = variables.filter((it) => it.value !== ALL).map((it) => only(it.field, it.value));
+  // A zoom is a look at the past, and seldom what everyone should open from now on.
+  const isZoomed = Boolean(params.from) && !isRelative(range);
+  const [keepsZoom, setKeepsZoom] = useState(false);
   const save = () => {
     const defaults = variables.map(({ field, value }) => ({ field, default: value === ALL ? undefined : value }));
-    const document = { ...board, ...range, refresh: every === "off" ? undefined : every, variables: defaults };
-    editing.save({ ...draft!, document });
+    const document = {
+      ...board,
+      ...(params.from && (!isZoomed || keepsZoom) && range),
+      panels: board.panels.map((it) => ({ ...it, title: it.title?.trim() || undefined })),
+      refresh: every === "off" ? undefined : every,
+      variables: board.variables && defaults,
+    };
+    editing.save({ ...draft!, document }, () => setKeepsZoom(false));
   };
   const remove = () =>
     confirm(`Delete ${item.name} for everyone?`) && editing.remove(draft!, () => navigate(dashboardRoute()));
@@ -75,6 +85,7 @@ export function Board({ item, editing }: { item: api.Item<"dashboards">; editing
           <label>
             Variables{" "}
             <input
+              key={variables.map((it) => it.field).join()}
               placeholder="service, host"
               defaultValue={variables.map((it) => it.field).join(", ")}
               onBlur={({ target }) => {
@@ -85,11 +96,22 @@ export function Board({ item, editing }: { item: api.Item<"dashboards">; editing
               }}
             />
           </label>
+          {isZoomed && (
+            <label>
+              <input type="checkbox" checked={keepsZoom} onChange={({ target }) => setKeepsZoom(target.checked)} />{" "}
+              Always open these fixed times
+            </label>
+          )}
           <span className={problem ? "grow bad" : "grow muted"} role="status">
-            {problem ?? "It will open with the range, refresh and values that are chosen now."}
+            {problem ??
+              `It will open with ${isZoomed && !keepsZoom ? "its own range, and the" : "the range,"} refresh and values that are chosen now.`}
           </span>
-          <button onClick={remove}>Delete</button>
-          <button onClick={editing.cancel}>Cancel</button>
+          <button disabled={editing.isPending} onClick={remove}>
+            Delete
+          </button>
+          <button disabled={editing.isPending} onClick={editing.cancel}>
+            Cancel
+          </button>
           <button className="primary" disabled={editing.isPending} onClick={save}>
             {editing.saveLabel}
           </button>

@@ -5,12 +5,22 @@ import { useState } from "react";
 import * as api from "../api/saved";
 import { only, writeFilters } from "../records/filters";
 import { timeZone } from "../time/format";
-import { describe, rangeOf, type Range } from "../time/range";
+import { describe, isRelative, rangeOf, type Range } from "../time/range";
 import { Dialog } from "../ui/Dialog";
 import { IconButton } from "../ui/Icon";
-import { Link, navigate, sendTyped } from "../url/navigation";
+import { Link, navigate, sendTyped, useRoute } from "../url/navigation";
+import type { Params } from "../url/route";
 import { dashboardRoute, exploreRoute, useChange, useSaved } from "./queries";
 import { ruleQuery } from "./rule";
+
+/** The parameters of Explore's address that say how a search is shown. */
+const VIEW = ["as", "grid", "columns", "wrap", "week", "sort", "only"];
+
+/** Undefined if it is shown as any search is at first. */
+function viewIn(params: Params = {}): Params | undefined {
+  const chosen = VIEW.filter((name) => params[name]);
+  return chosen.length > 0 ? Object.fromEntries(chosen.map((name) => [name, params[name]])) : undefined;
+}
 
 interface Props {
   search: api.Searching;
@@ -33,19 +43,18 @@ export function SavedButton(props: Props) {
 
 function SavedDialog({ search, range, onClose }: Props & { onClose(): void }) {
   const [searches, dashboards, change] = [useSaved("searches"), useSaved("dashboards"), useChange()];
-  const [[name, setName], [boardName, setBoardName]] = [useState(""), useState("")];
+  const [[typedName, setName], [typedBoardName, setBoardName]] = [useState(""), useState("")];
+  const [name, boardName, view] = [typedName.trim(), typedBoardName.trim(), viewIn(useRoute().params)];
   const existing = searches.data?.find((it) => it.name === name);
   const saveSearch = () =>
     change.run(() =>
-      api.save("searches", { ...existing, name, document: { ...existing?.document, ...search, ...range } }),
+      api.save("searches", { ...existing, name, document: { ...existing?.document, ...search, ...range, view } }),
     );
-  const chosenBoard = dashboards.data?.find((it) => it.name === boardName);
+  const board = dashboards.data?.find((it) => it.name === boardName) ?? {
+    name: boardName,
+    document: { ...(isRelative(range) && range), variables: [{ field: "service" }], panels: [] },
+  };
   const addPanel = () => {
-    const blank: api.Item<"dashboards"> = {
-      name: boardName,
-      document: { ...range, variables: [{ field: "service" }], panels: [] },
-    };
-    const board = chosenBoard ?? blank;
     const panels = [...board.document.panels, { title: name || undefined, ...search }];
     change.run(
       () => api.save("dashboards", { ...board, document: { ...board.document, panels } }),
@@ -57,7 +66,12 @@ function SavedDialog({ search, range, onClose }: Props & { onClose(): void }) {
   return (
     <Dialog title="Save this search" onClose={onClose}>
       <div className="saving">
-        <input aria-label="Name" placeholder="Name" value={name} onChange={({ target }) => setName(target.value)} />
+        <input
+          aria-label="Name"
+          placeholder="Name"
+          value={typedName}
+          onChange={({ target }) => setName(target.value)}
+        />
         <button className="primary" disabled={!name || !searches.data || change.isPending} onClick={saveSearch}>
           {existing ? "Replace" : "Save"}
         </button>
@@ -65,7 +79,7 @@ function SavedDialog({ search, range, onClose }: Props & { onClose(): void }) {
           aria-label="Dashboard"
           placeholder="A dashboard, old or new"
           list="dashboard-names"
-          value={boardName}
+          value={typedBoardName}
           onChange={({ target }) => setBoardName(target.value)}
         />
         <button disabled={!boardName || !dashboards.data || change.isPending} onClick={addPanel}>
@@ -76,7 +90,7 @@ function SavedDialog({ search, range, onClose }: Props & { onClose(): void }) {
             <option key={it.name} value={it.name} />
           ))}
         </datalist>
-        {chosenBoard && <Differences board={chosenBoard.document} range={range} />}
+        {boardName && <Differences board={board.document} range={range} />}
         <p>
           <Link to={{ view: "alerts", params: rule }}>Make an alert rule of it</Link>
         </p>
@@ -90,7 +104,11 @@ function SavedDialog({ search, range, onClose }: Props & { onClose(): void }) {
             {searches.data!.map((item) => (
               <li key={item.name}>
                 <Link
-                  to={exploreRoute(item.document, { from: item.document.from, to: item.document.to })}
+                  to={exploreRoute(item.document, {
+                    ...viewIn(item.document.view),
+                    from: item.document.from,
+                    to: item.document.to,
+                  })}
                   onClickCapture={() => setTimeout(onClose)}
                 >
                   {item.name}

@@ -1,18 +1,57 @@
-// Changes that have not been saved. A draft ends only when it is saved or cancelled: it outlives its view, and also the
-// document that it was made of. It keeps that document's revision, so it never overwrites what its author has not seen.
+// Changes that have not been saved. A draft ends only when it is saved or cancelled: it outlives its view, a change of
+// the key, and the document that it was made of.
+//
+// It is always shown merged with what was last read of that document, and replaces only that. So it never overwrites
+// what its author has not been told of.
 
+import { ApiError } from "../api/request";
 import * as api from "../api/saved";
 import { createStore } from "../store";
+import { merge } from "./merge";
 import { useChange, useSaved } from "./queries";
 
 export const POLL_MS = 10_000;
 const NOUNS = { searches: "search", dashboards: "dashboard", alerts: "rule" };
 
-const drafts = createStore<Record<string, api.Item<api.Kind> | undefined>>({});
+interface Held<T> {
+  /** What was stored when `mine` was last changed. Undefined for what is new. */
+  base?: T;
+  mine: T;
+  /** Once others' changes have been merged into it: those of them that it replaces. */
+  clashes?: string[];
+}
+
+const drafts = createStore<Record<string, Held<unknown> | undefined>>({});
 
 addEventListener("beforeunload", (event) => {
   if (Object.values(drafts.get()).some(Boolean)) event.preventDefault();
 });
+
+/** The draft with this key, if there is one. `stored` is undefined for what is new or has been deleted. */
+export function useDraft<T>(key: string, stored?: T) {
+  const held = rebased(drafts.use()[key] as Held<T> | undefined, stored);
+  const clashes = held?.clashes;
+  return {
+    draft: held?.mine,
+    setDraft: (mine?: T) =>
+      drafts.set({ ...drafts.get(), [key]: mine && { base: held?.base ?? stored, mine, clashes } }),
+    isDeleted: held?.base !== undefined && stored === undefined,
+    /** What to tell the author, if others' changes have been merged into it. */
+    merged:
+      clashes &&
+      (clashes.length === 0
+        ? "Those changes are now shown with yours, and saving keeps both."
+        : `Those changes are now shown with yours. You both changed ${clashes.join(", ")}: saving keeps yours, and Cancel shows theirs.`),
+  };
+}
+
+function rebased<T>(held?: Held<T>, stored?: T): Held<T> | undefined {
+  if (!held?.base || !stored || api.isSame(held.base, stored)) return held;
+  const { value, clashes } = merge(held.base, held.mine, stored);
+  // What is stored can be the draft itself, just saved.
+  if (api.isSame(held.mine, stored)) return { base: stored, mine: value };
+  return { base: stored, mine: value, clashes: [...new Set([...(held.clashes ?? []), ...clashes])] };
+}
 
 /** For a view that may be left open. It follows others' changes, except while it shows the draft `id`. */
 export const useFollowed = <K extends api.Kind>(kind: K, id?: string) =>
@@ -20,34 +59,34 @@ export const useFollowed = <K extends api.Kind>(kind: K, id?: string) =>
 
 export type Editing<K extends api.Kind> = ReturnType<typeof useEditing<K>>;
 
-/** `id` tells the draft from the others of its kind. `stored` is undefined for what is new or has been deleted. */
+/** `id` tells the draft from the others of its kind. */
 export function useEditing<K extends api.Kind>(kind: K, id: string, stored?: api.Item<K>) {
-  const key = `${kind}/${id}`;
-  const draft = drafts.use()[key] as api.Item<K> | undefined;
-  const setDraft = (item?: api.Item<K>) => drafts.set({ ...drafts.get(), [key]: item });
+  const content = ({ name, document }: api.Item<K>): api.Item<K> => ({ name, document });
+  const own = useDraft(`${kind}/${id}`, stored && content(stored));
+  const setDraft = (item?: api.Item<K>) => own.setDraft(item && content(item));
   const { run, error, isPending, reset } = useChange();
-  const isOutdated = draft !== undefined && draft.revision !== stored?.revision && !isPending;
-  const isDeleted = isOutdated && !stored;
+  const isDeleted = own.isDeleted && !isPending;
 
   const finish = async (change: typeof api.save, item: api.Item<K>, onDone?: () => void) => {
     setDraft(item);
-    if (await run(() => change(kind, item), onDone)) setDraft(undefined);
+    if (await run(() => change(kind, { ...item, revision: stored?.revision }), onDone)) setDraft(undefined);
   };
-  const conflict = () =>
-    !stored
-      ? `Someone has deleted this ${NOUNS[kind]} meanwhile, so it is not saved.`
-      : api.isAsSent(stored.document, draft!.document)
-        ? undefined
-        : `Someone else has saved this ${NOUNS[kind]} meanwhile. Cancel to see their version.`;
+  const wasOutdated = error instanceof ApiError && error.status === 412 && stored !== undefined;
+  const problem = () => {
+    if (isDeleted) return `Someone has deleted this ${NOUNS[kind]} meanwhile, so it is not saved.`;
+    if (error && !(wasOutdated && own.merged)) return error.message;
+    return (
+      own.merged && `Someone else has saved this ${NOUNS[kind]} meanwhile, so yours is not saved yet. ${own.merged}`
+    );
+  };
   return {
-    draft,
+    draft: own.draft,
     setDraft,
     isPending,
     saveLabel: isDeleted ? "Save it anew" : "Save",
     /** Why the draft is not saved. */
-    problem: isOutdated ? conflict() : error?.message,
-    save: (item: api.Item<K>, onDone?: () => void) =>
-      finish(api.save, isDeleted ? { ...item, revision: undefined } : item, onDone),
+    problem: isPending ? undefined : problem(),
+    save: (item: api.Item<K>, onDone?: () => void) => finish(api.save, item, onDone),
     remove: (item: api.Item<K>, onDone: () => void) => finish(api.remove, item, onDone),
     cancel() {
       setDraft(undefined);

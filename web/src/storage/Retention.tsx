@@ -1,43 +1,51 @@
 // The rules of retention. A change is made only from its preview.
 
-import { useMutation, useQuery } from "@tanstack/react-query";
-import { useState } from "react";
-import { ApiError } from "../api/request";
+import { keepPreviousData, useMutation, useQuery, useQueryClient } from "@tanstack/react-query";
+import { ApiError, apiKey } from "../api/request";
 import * as api from "../api/storage";
+import { useDraft } from "../saved/drafts";
 import { Choice } from "../ui/Choice";
 import { Dialog } from "../ui/Dialog";
 import { IconButton } from "../ui/Icon";
 import { Failure, Loading } from "../ui/Notice";
-import { bytes, plural, whole } from "../ui/numbers";
-import { refresh, refreshes } from "../url/route";
+import { bytes, plural, sum, whole } from "../ui/numbers";
+import { refreshes } from "../url/route";
+import { changesOf } from "./changes";
 import { Refused } from "./Refused";
 
 export function RetentionPage() {
   const { data, error } = useQuery({
     queryKey: ["retention", refreshes.use()],
     queryFn: ({ signal }) => api.retention(signal),
+    placeholderData: keepPreviousData,
   });
+  const key = apiKey.use();
   if (!data) return error ? <Failure error={error} /> : <Loading>Loading the rules</Loading>;
-  return <Editor current={data} />;
+  return <Editor key={key} current={data} />;
 }
 
+/** After a request that found the rules changed, or that changed them. */
+function useReadAgain() {
+  const client = useQueryClient();
+  return () => client.invalidateQueries({ queryKey: ["retention"] });
+}
+
+const isConflict = (error: unknown) => error instanceof ApiError && error.status === 409;
+
 function Editor({ current }: { current: api.Retention }) {
-  const [retention, setRetention] = useState(current.retention);
-  const [rules, setRules] = useState(current.rules);
-  // What the form was filled from. `current` may since have been fetched again.
-  const [replaces, setReplaces] = useState(current);
-  const preview = useMutation({ mutationFn: api.preview, networkMode: "always" });
-  const reload = useMutation({
-    mutationFn: () => api.retention(new AbortController().signal),
+  const { draft, setDraft, merged } = useDraft("retention", current);
+  const { retention, rules } = draft ?? current;
+  const setRules = (rules: api.Rule[]) => setDraft({ retention, rules });
+  const readAgain = useReadAgain();
+  const preview = useMutation({
+    mutationFn: api.preview,
+    onError: (error) => isConflict(error) && readAgain(),
     networkMode: "always",
-    onSuccess(stored) {
-      setRetention(stored.retention);
-      setRules(stored.rules);
-      setReplaces(stored);
-      refresh();
-    },
-    onSettled: () => preview.reset(),
   });
+  const finish = () => {
+    setDraft(undefined);
+    preview.reset();
+  };
   const edit = (index: number, change: Partial<api.Rule>) =>
     setRules(rules.with(index, { ...rules[index]!, ...change }));
   const raise = (index: number) => setRules(rules.toSpliced(index - 1, 2, rules[index]!, rules[index - 1]!));
@@ -50,7 +58,7 @@ function Editor({ current }: { current: api.Retention }) {
       <form
         onSubmit={(event) => {
           event.preventDefault();
-          preview.mutate({ retention, rules, replaces });
+          preview.mutate({ retention, rules, replaces: current });
         }}
       >
         <ul className="saved-list retention-rules" aria-label="Rules">
@@ -102,7 +110,7 @@ function Editor({ current }: { current: api.Retention }) {
               aria-label="Others are kept for"
               required
               value={retention}
-              onChange={({ target }) => setRetention(target.value)}
+              onChange={({ target }) => setDraft({ rules, retention: target.value })}
             />
             <span className="rule-tools" />
           </li>
@@ -114,21 +122,22 @@ function Editor({ current }: { current: api.Retention }) {
           <button className="primary" disabled={preview.isPending}>
             Preview the change
           </button>
+          {draft && (
+            <>
+              <span className="kind">Not saved yet</span>
+              {!preview.data && (
+                <button type="button" onClick={finish}>
+                  Cancel
+                </button>
+              )}
+            </>
+          )}
         </div>
-        <Refused error={preview.error ?? reload.error} />
-        {preview.error instanceof ApiError && preview.error.status === 409 && (
-          <button type="button" onClick={() => reload.mutate()}>
-            Load the current rules
-          </button>
-        )}
+        {merged && <p role="status">The stored rules are no longer those that you began with. {merged}</p>}
+        <Refused error={merged && isConflict(preview.error) ? null : preview.error} />
       </form>
       {preview.data && (
-        <Confirmation
-          change={preview.variables}
-          losses={preview.data}
-          onClose={preview.reset}
-          onChanged={() => reload.mutate()}
-        />
+        <Confirmation change={preview.variables} losses={preview.data} onClose={preview.reset} onChanged={finish} />
       )}
     </>
   );
@@ -142,10 +151,25 @@ interface Props {
 }
 
 function Confirmation({ change, losses, onClose, onChanged }: Props) {
-  const saving = useMutation({ mutationFn: api.setRetention, onSuccess: onChanged, networkMode: "always" });
+  const readAgain = useReadAgain();
+  const saving = useMutation({
+    mutationFn: (change: api.Change) => api.setRetention(change).finally(readAgain),
+    onSuccess: onChanged,
+    networkMode: "always",
+  });
+  const changes = changesOf(change.replaces, change);
+  const unlisted = losses.records - sum(losses.services.map((it) => it.records));
   return (
-    <Dialog title="Change the retention?" onClose={onClose}>
+    <Dialog title="Change the retention?" isBusy={saving.isPending} onClose={onClose}>
       <div className="confirming">
+        <ul className="saved-list retention-changes" aria-label="Changes">
+          {changes.map(([verb, rule], index) => (
+            <li key={index}>
+              <b>{verb}</b> <span className="mono">{rule}</span>
+            </li>
+          ))}
+          {changes.length === 0 && <li>These are the rules in force, so there is nothing to change.</li>}
+        </ul>
         {losses.records === 0 ? (
           <p>No record that is stored now would be removed at once.</p>
         ) : (
@@ -164,22 +188,21 @@ function Confirmation({ change, losses, onClose, onChanged }: Props) {
                 </li>
               ))}
             </ul>
+            {unlisted > 0 && (
+              <p>
+                And {plural(losses.more_services, "more service")}, which would lose {plural(unlisted, "record")}.
+              </p>
+            )}
           </>
         )}
-        {losses.removed_rules?.map(({ tenant, signal, query, retention }, index) => (
-          <p key={index}>
-            This rule would no longer apply:{" "}
-            <span className="mono">
-              {[tenant, signal, query].filter(Boolean).join("/")} = {retention}
-            </span>
-          </p>
-        ))}
         <Refused error={saving.error} />
         <div className="rule-row">
-          <button onClick={onClose}>Cancel</button>
+          <button disabled={saving.isPending} onClick={onClose}>
+            Cancel
+          </button>
           <button
             className={losses.records ? "destroys" : "primary"}
-            disabled={saving.isPending}
+            disabled={saving.isPending || changes.length === 0}
             onClick={() => saving.mutate(change)}
           >
             Change it

@@ -20,6 +20,7 @@ export function UsagePage({ range, service }: { range: Range; service?: string }
   });
   if (!usage) return error ? <Failure error={error} /> : <Loading>Measuring</Loading>;
   const found = usage.services.filter((it) => it.service.toLowerCase().includes(sought.toLowerCase()));
+  const unlisted = (of: keyof api.Amount) => usage[of] - sum(usage.patterns.map((it) => it[of]));
   return (
     <>
       <div className="rule-row">
@@ -44,14 +45,22 @@ export function UsagePage({ range, service }: { range: Range; service?: string }
       {usage.records === 0 ? (
         <Notice title="Nothing is stored in this range" />
       ) : service ? (
-        <Amounts of="Pattern" rows={usage.patterns} total={usage.monthly_cost}>
-          {(it) => (
-            <span className="mono" title={it.pattern}>
-              {it.signal === "spans" && <span className="muted">span </span>}
-              {it.pattern}
-            </span>
+        <>
+          <Amounts of="Pattern" rows={usage.patterns} total={usage.monthly_cost}>
+            {(it) => (
+              <span className="mono" title={it.pattern}>
+                {it.signal === "spans" && <span className="muted">span </span>}
+                {it.pattern}
+              </span>
+            )}
+          </Amounts>
+          {usage.patterns.length > 0 && unlisted("records") > 0 && (
+            <p className="list-end">
+              Rarer patterns have the other {plural(unlisted("records"), "record")}, and{" "}
+              {percent(unlisted("monthly_cost") / (usage.monthly_cost || 1))} of the cost.
+            </p>
           )}
-        </Amounts>
+        </>
       ) : (
         <Amounts of="Service" rows={found} total={usage.monthly_cost}>
           {({ service }) => <Link to={changed({ service })}>{service}</Link>}
