@@ -5,6 +5,8 @@ export interface Table {
   types: string[];
   /** Where a type does not say it. A `wall_clock` timestamp is what some clock reads, and no instant. */
   units?: ("ns" | "wall_clock" | null)[];
+  /** Of SQL with `GROUP BY` or an aggregate. A column that comes from neither has no role. */
+  column_roles?: ("group" | "measure" | null)[];
   rows: unknown[][];
 }
 

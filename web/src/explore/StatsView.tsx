@@ -8,6 +8,7 @@ import { spellName } from "../records/query";
 import { readSort, readStats, rowsQuery, withAllGroups, writeStats, type SimpleStats } from "../records/steps";
 import { hasGroups } from "../table/chart";
 import { ExportButton } from "../table/ExportButton";
+import { sortKeys } from "../table/order";
 import { ResultChart } from "../table/ResultChart";
 import { ResultTable } from "../table/ResultTable";
 import { Skipped } from "../table/Skipped";
@@ -59,15 +60,13 @@ export function StatsView({ scope, now, elapsed, query, fields, onCompare }: Pro
   const { table = shown, ...inBrowser } = useSorted(isCut ? undefined : (joined ?? shown));
   const isChart = !params.grid && Boolean(shown && hasGroups(shown));
   const remark =
-    params.week && scope && !scope.to
-      ? "Stop Live to see last week."
-      : !now.data || !(then.data || wasEmpty)
-        ? undefined
-        : wasEmpty
-          ? "Nothing matched a week earlier."
-          : !joined
-            ? "Last week cannot be set beside this. That takes a stats step, all its groups, and steps of time that divide a week."
-            : !joined.all_groups && "Last week is shown only for the groups that the steps keep this week.";
+    !now.data || !(then.data || wasEmpty)
+      ? undefined
+      : wasEmpty
+        ? "Nothing matched a week earlier."
+        : !joined
+          ? "Last week cannot be set beside this. That takes a stats step, all its groups, and steps of time that divide a week."
+          : !joined.all_groups && "Last week is shown only for the groups that the steps keep this week.";
   const [stats, error] = [readStats(query), now.error ?? (lacksLine ? null : then.error)];
   // A step that has been typed over, and that the controls cannot show, is sent as it is.
   const change = (changes: Partial<SimpleStats>) =>
@@ -122,7 +121,9 @@ export function StatsView({ scope, now, elapsed, query, fields, onCompare }: Pro
 
 /** Sorts a table of rows by a `sort` step. */
 function onServer(query: string, columns: string[]): Sorting {
-  const orders = columns.flatMap((name) => ["", "-"].map((sign) => [sign + name, sign + nameInSteps(spellName(name))]));
+  const orders = sortKeys(columns).flatMap((key, at) =>
+    ["", "-"].map((sign) => [sign + key, sign + nameInSteps(spellName(columns[at]!))]),
+  );
   return {
     order: orders.find(([, step]) => step === readSort(query))?.[0] ?? "",
     onSort: (order) => sortRows(orders.find(([name]) => name === order)?.[1] ?? ""),

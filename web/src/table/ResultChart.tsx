@@ -1,5 +1,5 @@
 import "./table.css";
-import { Fragment, useMemo } from "react";
+import { Fragment, useMemo, type CSSProperties } from "react";
 import uPlot from "uplot";
 import { SEVERITIES, severityColor } from "../overview/counts";
 import { duration, fullTime, timeZone } from "../time/format";
@@ -33,7 +33,7 @@ interface Props {
 }
 
 export function ResultChart(props: Props) {
-  const undrawn = undrawnMeasures(props.table);
+  const undrawn = useMemo(() => undrawnMeasures(props.table), [props.table]);
   return (
     <>
       {undrawn.length > 0 && (
@@ -212,7 +212,7 @@ function BarChart({ chart: { labels, measures, omitted } }: { chart: Bars }) {
       };
     };
     return (
-      <Fragment key={column}>
+      <div key={column} className="measure">
         <b className="number">{showMeasure(cells[row], isDuration)}</b>
         <span>
           {cells[row] != null && <i style={{ ...extent(cells[row]), background: `var(${seriesColor(column)})` }} />}
@@ -224,15 +224,12 @@ function BarChart({ chart: { labels, measures, omitted } }: { chart: Bars }) {
             />
           )}
         </span>
-      </Fragment>
+      </div>
     );
   };
   return (
     <div className="scrolls result-chart">
-      <div
-        className="bars"
-        style={{ gridTemplateColumns: `fit-content(40%) repeat(${measures.length}, auto minmax(40px, 1fr))` }}
-      >
+      <div className="bars" style={{ "--measures": measures.length } as CSSProperties}>
         <span />
         {measures.map(({ title }, column) => (
           <h3 key={column} className="clip">

@@ -5,6 +5,8 @@ import { duration, fullTime, timeZone } from "../time/format";
 import { VirtualList } from "../ui/VirtualList";
 import { Link } from "../url/navigation";
 import { asTraceId, traceRoute } from "../url/route";
+import { showInterval } from "./intervals";
+import { sortKeys } from "./order";
 import { SortHeader, type Sorting } from "./sorting";
 import { cellText, isNumeric } from "./table";
 
@@ -16,15 +18,18 @@ const SORT_MARK_CHARACTERS = 2;
 
 export function ResultTable({ table, ...sorting }: { table: Table } & Sorting) {
   const { columns, types, units, rows } = table;
-  const zone = timeZone.use();
+  const [zone, keys] = [timeZone.use(), sortKeys(columns)];
+  const lengthOf = (cell: unknown, type?: string) =>
+    type === "timestamp"
+      ? TIME_CHARACTERS
+      : (type === "interval" ? showInterval(cellText(cell)) : cellText(cell)).length;
+  const isAmount = (index: number) => isNumeric(types[index]) || types[index] === "interval";
   const styles = useMemo(
     () =>
       columns.map((name, index) => {
-        const lengths = rows
-          .slice(0, MEASURED_ROWS)
-          .map((row) => (types[index] === "timestamp" ? TIME_CHARACTERS : cellText(row[index]).length));
+        const lengths = rows.slice(0, MEASURED_ROWS).map((row) => lengthOf(row[index], types[index]));
         const characters = Math.min(Math.max(4, name.length + SORT_MARK_CHARACTERS, ...lengths), COLUMN_CHARACTERS_MAX);
-        return { width: `${characters + 1}ch`, textAlign: isNumeric(types[index]) ? ("right" as const) : undefined };
+        return { width: `${characters + 1}ch`, textAlign: isAmount(index) ? ("right" as const) : undefined };
       }),
     [table],
   );
@@ -32,6 +37,7 @@ export function ResultTable({ table, ...sorting }: { table: Table } & Sorting) {
     if (cell === null) return <span className="muted">NULL</span>;
     const unit = units?.[index];
     if (unit === "ns") return duration(Number(cell));
+    if (types[index] === "interval") return showInterval(text);
     if (types[index] === "timestamp" && /^\d{4}-/.test(text))
       return fullTime(Date.parse(text), unit === "wall_clock" ? "utc" : zone);
     return columns[index]!.endsWith("trace_id") && asTraceId(text) ? <Link to={traceRoute(text)}>{text}</Link> : text;
@@ -45,8 +51,8 @@ export function ResultTable({ table, ...sorting }: { table: Table } & Sorting) {
           <SortHeader
             key={index}
             className="clip"
-            name={name}
-            descendsFirst={isNumeric(types[index])}
+            name={keys[index]!}
+            descendsFirst={isAmount(index)}
             {...sorting}
             title={units?.[index] === "wall_clock" ? "timestamp without a zone, shown as it is" : types[index]}
             style={styles[index]}

@@ -12,6 +12,7 @@ import { exactDuration } from "../time/format";
 import type { Interval } from "../time/range";
 import { sum } from "../ui/numbers";
 import { EARLIER } from "./beside";
+import { intervalNanos } from "./intervals";
 import { cellText, isNumeric } from "./table";
 
 /** More lines than colours cannot be told apart. */
@@ -82,14 +83,31 @@ export const isPartOfStep = (ms = 0, stepMs?: number, elapsed?: Interval) =>
  * `elapsed` is the part of the answer's range that has happened.
  * Of too many lines it keeps the largest, or with `limits` those that go furthest towards one or beyond it.
  */
-export function toChart(table: Drawable, elapsed?: Interval, limits: Limits = {}): Chart {
-  const layout = table.roles ? statedLayout(table) : layoutOfSql(table);
+export function toChart(answer: Drawable, elapsed?: Interval, limits: Limits = {}): Chart {
+  const table = withDurations(answer);
+  const layout = layoutOf(table);
   if (layout.measures.length === 0) return { kind: "no number" };
   if (layout.time < 0) return toBars(table, layout);
   return isUnique(table, layout) ? toLines(table, layout, elapsed, limits) : { kind: "ambiguous" };
 }
 
 const placesWhere = ({ columns }: Table, holds: (at: number) => boolean) => [...columns.keys()].filter(holds);
+
+/** With its intervals in nanoseconds, which have a height. */
+function withDurations(table: Drawable): Drawable {
+  const isInterval = (at: number) => table.types[at] === "interval";
+  if (!table.types.includes("interval")) return table;
+  return {
+    ...table,
+    types: table.types.map((type, at) => (isInterval(at) ? "float" : type)),
+    units: table.types.map((_, at) => (isInterval(at) ? "ns" : (table.units?.[at] ?? null))),
+    rows: table.rows.map((row) =>
+      row.map((it, at) => (isInterval(at) && it !== null ? Number(intervalNanos(it)) : it)),
+    ),
+  };
+}
+
+const layoutOf = (table: Drawable) => (table.roles ? statedLayout(table) : layoutOfSql(table));
 
 function statedLayout(table: Drawable): Layout {
   const { roles, types } = table;
@@ -105,22 +123,33 @@ export const hasGroups = ({ roles }: Drawable) => Boolean(roles?.some((role) => 
 
 /** The measures that have no height, such as `min(time)`. */
 export function undrawnMeasures(table: Drawable): string[] {
-  if (!table.roles) return [];
-  const { time, labels, measures } = statedLayout(table);
+  const { time, labels, measures } = layoutOf(withDurations(table));
   return table.columns.filter((_, at) => ![time, ...labels, ...measures].includes(at));
 }
 
-/** Numbers are measures, but for the first ones, if it takes those to tell the rows apart. */
+/**
+ * The answer says what it has grouped by and measured. Other numbers are measures, but for the first ones, if it takes
+ * those to tell the rows apart.
+ */
 function layoutOfSql(table: Table): Layout {
-  const time = table.types.findIndex((type) => type === "timestamp" || type === "date");
-  const numbers = placesWhere(table, (at) => isNumeric(table.types[at]));
+  const roleOf = (at: number) => table.column_roles?.[at];
+  const numbers = placesWhere(table, (at) => isNumeric(table.types[at]) && roleOf(at) !== "group");
+  const unstated = numbers.filter((at) => !roleOf(at));
+  // A measure such as `min(time)` names the rows only where nothing else does.
+  const hasNames = table.columns.some((_, at) => roleOf(at) !== "measure");
+  const names = placesWhere(table, (at) => !numbers.includes(at) && !(hasNames && roleOf(at) === "measure"));
+  const time = names.find((at) => ["timestamp", "date"].includes(table.types[at]!)) ?? -1;
   const withLabels = (count: number): Layout => {
-    const measures = numbers.slice(count);
-    return { time, measures, labels: placesWhere(table, (at) => at !== time && !measures.includes(at)) };
+    const labels = placesWhere(
+      table,
+      (at) => (names.includes(at) && at !== time) || unstated.slice(0, count).includes(at),
+    );
+    return { time, labels, measures: numbers.filter((at) => !labels.includes(at)) };
   };
-  if (numbers.length === table.columns.length) return withLabels(numbers.length - 1);
-  const count = numbers.findIndex((_, count) => isUnique(table, withLabels(count)));
-  return withLabels(Math.max(0, count));
+  const layouts = Array.from({ length: unstated.length + 1 }, (_, count) => withLabels(count));
+  // Rows that have no other name are named by their first number.
+  const fewest = names.length === 0 && unstated.length > 1 ? 1 : 0;
+  return layouts.slice(fewest).find((it) => it.measures.length > 0 && isUnique(table, it)) ?? layouts[fewest]!;
 }
 
 const timeOf = (row: unknown[], { time }: Layout) => Date.parse(String(row[time]));

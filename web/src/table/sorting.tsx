@@ -1,10 +1,10 @@
-// Sorting by a click on a column's header. An order is a column's name, after a `-` if it descends.
+// Sorting by a click on a column's header. An order is a column's key, after a `-` if it descends.
 
 import { useMemo, type CSSProperties, type ReactNode } from "react";
 import type { Table } from "../api/sql";
 import { Icon } from "../ui/Icon";
 import { amend, useRoute } from "../url/navigation";
-import { sortedBy } from "./table";
+import { sortedBy } from "./order";
 
 export interface Sorting {
   order: string;
