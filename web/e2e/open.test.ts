@@ -53,15 +53,16 @@ test("late rows that Live lists are in its CSV and behind its link", async () =>
   expect(ages(await results(linked).allInnerTexts())).toEqual([1, 20, 25, 30]);
 });
 
-test.fails("known issue: a link from Live has only the rows that are listed", async () => {
+test("a link from Live is a range, so it has unlisted rows of a late row's time, as the page says", async () => {
   await send("further", [25]);
   const page = await open(address("/logs", { q: "service:further", from: "now-15m", live: "1" }));
   await page.getByText("0 arrived").waitFor();
   await send("further", [30]);
-  await page.getByText("1 arrived").waitFor();
+  await page.getByRole("note").getByText("also has any other rows of that time").waitFor();
+  expect(ages(await results(page).allInnerTexts())).toEqual([30]);
   const linked = await open(await copyLink(page));
   await results(linked).first().waitFor();
-  expect(ages(await results(linked).allInnerTexts())).toEqual([30]);
+  expect(ages(await results(linked).allInnerTexts())).toEqual([25, 30]);
 });
 
 test("rows that Live's range has moved past stay in its CSV and behind its link", async () => {

@@ -49,7 +49,8 @@ export interface Row {
   name?: string;
   kind?: string;
   status?: string;
-  duration_ns?: number;
+  /** Null for a span without an end. */
+  duration_ns?: number | null;
   parent_span_id?: string | null;
   event_name?: string | null;
   status_message?: string | null;
@@ -118,6 +119,8 @@ export interface SuspectList extends SearchAnswer {
   selection: { traces: number };
   baseline: { traces: number };
   sampled: boolean;
+  /** The levels that a retention rule cuts off within the range, and that were therefore not compared. */
+  left_out?: { service: string; level: string }[];
   services: string[];
   shortlist: string[] | null;
 }
@@ -216,6 +219,15 @@ export function pin(scope: Scope, answer: SearchAnswer): Scope {
   const { from, to, snapshot, until } = answer;
   const pinned = { ...scope, from: from ?? undefined, to: to ?? undefined, snapshot, until };
   return { ...pinned, round: pinned.to !== undefined && mayRound(pinned) };
+}
+
+/** An answer's statement, with other bounds. Those of the answer may lie in time that a newer snapshot would fill. */
+export function sqlWithin(answer: SearchAnswer, from: string | undefined, to: string): string {
+  const conditions = (from?: string | null, to?: string | null) =>
+    [from && `time >= '${from}'`, to && `time < '${to}'`].filter(Boolean).join(" AND ");
+  const [own, wanted] = [conditions(answer.from, answer.to), conditions(from, to)];
+  // Within a literal the quotes would be doubled, so this finds no text of the search.
+  return own ? answer.sql.replaceAll(` WHERE ${own}`, ` WHERE ${wanted}`) : answer.sql;
 }
 
 /** The part of an answer's range that had happened when it was given. */

@@ -1,11 +1,11 @@
 import "./explore.css";
 import { useMemo } from "react";
-import { elapsed, type Signal } from "../api/search";
+import { elapsed, sqlWithin, type Scope, type SearchAnswer, type Signal } from "../api/search";
 import { useStatus } from "../api/status";
 import { allBars, findSpikes, findSurge } from "../overview/counts";
 import { NoMatches, Welcome } from "../overview/Empty";
 import { Histogram, Legend } from "../overview/Histogram";
-import { Bounds, RangeTools } from "../overview/RangeTools";
+import { Bounds, RangeTools, usePastEnd } from "../overview/RangeTools";
 import { filtersOf, withFilter, withoutSource, writeFilters } from "../records/filters";
 import { splitTerms } from "../records/query";
 import { findRow, parsedNames, rowKey } from "../records/row";
@@ -59,9 +59,9 @@ export function Explore({ signal }: { signal: Signal }) {
   // All but the table is about the rows that go into it.
   const scope = { signal, query: rowsQuery(query), filters, ...range, allow_partial: Boolean(params.partial) };
   const results = useResults({ ...scope, ...heldBy(params) }, query, isLive);
-  const { pages, searching, first, pinned, rows, older, counts, histogram, answers } = results;
+  const { pages, searching, first, pinned, still, rows, older, counts, histogram, answers } = results;
   const late = older.filter(({ time }) => time < (pinned?.from ?? "")).length;
-  const tableScope = pinned && scope.query !== query ? { ...pinned, query } : undefined;
+  const tableScope = still && scope.query !== query ? { ...still, query } : undefined;
   const table = useTable(tableScope);
   const isStoreEmpty = useStatus()?.rows === 0;
 
@@ -108,9 +108,9 @@ export function Explore({ signal }: { signal: Signal }) {
     });
   const compare = (interval?: Interval, asSuspects?: boolean, band?: Band) =>
     compareRange(interval && within(interval, results.shown ?? counts ?? {}), asSuspects, band);
-  // An incident need not log errors, and the server finds it in whatever range it is given.
+  // The server finds an incident in any range that contains it, and a spike may be only a part of one.
   const suggested = (asSuspects: boolean) =>
-    counts?.total ? (findSpikes(counts)[0] ?? (asSuspects ? allBars(counts) : findSurge(counts))) : undefined;
+    counts?.total ? (asSuspects ? allBars(counts) : (findSpikes(counts)[0] ?? findSurge(counts))) : undefined;
   const togglePanel = (asSuspects: boolean) =>
     spike
       ? compareRange(asSuspects === showsSuspects ? undefined : spike.range, asSuspects)
@@ -138,6 +138,9 @@ export function Explore({ signal }: { signal: Signal }) {
     Escape: () => (params.row ? amend({ row: undefined }) : spike && compare(undefined)),
   });
 
+  /** What a link from this tab reads. */
+  const linked =
+    shown === "rows" ? results.shown && { ...results.shown, from: older.at(-1)?.time ?? results.shown.from } : still;
   const failure = pages.data ? null : pages.error;
   const isReplacing = pages.isPlaceholderData && !searching;
   return (
@@ -150,7 +153,7 @@ export function Explore({ signal }: { signal: Signal }) {
           onSubmit={submit}
         />
         <SavedButton search={{ signal, query, filters }} range={readRange(params.range) ?? range} />
-        <RangeTools shown={results.shown && { ...results.shown, from: older.at(-1)?.time ?? results.shown.from }}>
+        <RangeTools shown={linked}>
           <button aria-label="Live" aria-pressed={isLive} title="Live tail (l)" onClick={toggleLive}>
             {isLive ? <i className="pulse" /> : <Icon name="play" />}
             <span className="wide-only">Live</span>
@@ -221,7 +224,9 @@ export function Explore({ signal }: { signal: Signal }) {
               )}
             </div>
             {isLive && shown !== "rows" && (
-              <p className="aside">This tab is not live: it is as of when the search began. Press r to count again.</p>
+              <p className="aside">
+                This tab is not live: it is as of when the search began, and so is a link to it. Press r to count again.
+              </p>
             )}
             {late > 0 && shown === "rows" && (
               <p className="aside" role="note">
@@ -235,7 +240,7 @@ export function Explore({ signal }: { signal: Signal }) {
                   <Hints scope={pinned} />
                 </NoMatches>
               ) : shown === "patterns" ? (
-                <Patterns scope={pinned} elapsed={first && elapsed(first)} onNarrow={narrow} />
+                <Patterns scope={still} elapsed={first && elapsed(first)} onNarrow={narrow} />
               ) : shown === "latency" ? (
                 <Heatmap
                   scope={pinned}
@@ -295,14 +300,26 @@ export function Explore({ signal }: { signal: Signal }) {
         isLive={isLive}
         isComparing={Boolean(spike)}
         shown={shown}
-        sql={shown === "chart" ? table.data?.sql : first?.sql}
+        linked={linked}
+        answer={shown === "chart" ? table.data : first}
       />
     </>
   );
 }
 
-function StatusBar(props: { results: Results; isLive: boolean; isComparing: boolean; shown: Tab; sql?: string }) {
-  const { results, isLive, isComparing, shown, sql } = props;
+interface StatusProps {
+  results: Results;
+  isLive: boolean;
+  isComparing: boolean;
+  shown: Tab;
+  linked?: Scope;
+  /** The one whose statement is offered. */
+  answer?: SearchAnswer;
+}
+
+function StatusBar({ results, isLive, isComparing, shown, linked, answer }: StatusProps) {
+  const to = usePastEnd(linked);
+  const sql = linked && answer && to && sqlWithin(answer, linked.from, to);
   const { first, rows, counts, histogram, tail, answers } = results;
   return (
     <footer className="bar status-bar">
@@ -324,7 +341,7 @@ function StatusBar(props: { results: Results; isLive: boolean; isComparing: bool
           `${duration(counts.step_ms * 1e6)} a bar. ${isComparing ? "Drag to compare another stretch." : "Click or drag to zoom; hold Shift to compare."}`}
       </span>
       {sql && (
-        <Link to={{ view: "sql", params: { sql, snapshot: first?.snapshot.toString() } }}>
+        <Link to={{ view: "sql", params: { sql, snapshot: linked.snapshot?.toString() } }}>
           {shown === "patterns" || shown === "latency" ? "Open the rows in SQL" : "Open in SQL"}
         </Link>
       )}

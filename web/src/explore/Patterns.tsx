@@ -11,16 +11,18 @@ import { IconButton } from "../ui/Icon";
 import { Failure, Loading } from "../ui/Notice";
 import { percent, plural, whole } from "../ui/numbers";
 import { Sparkline } from "../ui/Sparkline";
+import { amend, useRoute } from "../url/navigation";
 import type { Params } from "../url/route";
 
 /** The most that the server lists. All are fetched, so that the filters and the export miss none. */
 const PATTERNS_MAX = 10_000;
 const DRAWN_AT_ONCE = 300;
-const FILTERS = {
-  All: () => true,
-  "New or vanished": (pattern: api.Pattern) => pattern.change !== null,
-  Errors: (pattern: api.Pattern) => pattern.errors > 0,
-};
+/** Each with its value of `only` in the address. */
+const FILTERS = [
+  { name: "All", passes: () => true },
+  { name: "New or vanished", only: "changed", passes: (pattern: api.Pattern) => pattern.change !== null },
+  { name: "Errors", only: "errors", passes: (pattern: api.Pattern) => pattern.errors > 0 },
+];
 
 interface Props {
   scope?: api.Scope;
@@ -35,12 +37,13 @@ export function Patterns({ scope, elapsed, onNarrow }: Props) {
     queryKey: ["patterns", scope],
     queryFn: scope ? ({ signal }) => api.patterns({ ...scope, limit: PATTERNS_MAX }, signal, report) : skipToken,
   });
-  const [filter, setFilter] = useState<keyof typeof FILTERS>("All");
+  const { params } = useRoute();
+  const filter = FILTERS.find(({ only }) => only === params.only) ?? FILTERS[0]!;
   const [drawn, setDrawn] = useState(DRAWN_AT_ONCE);
   const data = exact ?? soFar;
   if (error) return <Failure error={error} />;
   if (!data) return <Loading>Grouping</Loading>;
-  const passing = data.patterns.filter(FILTERS[filter]);
+  const passing = data.patterns.filter(filter.passes);
   const isCut = data.only_commonest || data.distinct > data.patterns.length;
   const table = () => ({
     columns: ["pattern", "count", "errors", "change"],
@@ -52,12 +55,12 @@ export function Patterns({ scope, elapsed, onNarrow }: Props) {
     <>
       <Caveats answers={[exact]} />
       <div className="bar result-tools">
-        {Object.entries(FILTERS).map(([name, passes]) => (
+        {FILTERS.map(({ name, only, passes }) => (
           <button
             key={name}
             className="quiet small"
-            aria-pressed={name === filter}
-            onClick={() => setFilter(name as typeof filter)}
+            aria-pressed={name === filter.name}
+            onClick={() => amend({ only })}
           >
             {name} {whole(data.patterns.filter(passes).length)}
             {isCut && "+"}

@@ -2,11 +2,11 @@ import { memo, useMemo } from "react";
 import type { Row, Signal } from "../api/search";
 import { nameInSteps, withoutSource } from "../records/filters";
 import { highlighter } from "../records/query";
-import { parsedNames, severityOf, valueOf } from "../records/row";
+import { isSpan, parsedNames, severityOf, spanLength, valueOf } from "../records/row";
 import { Severity } from "../records/Severity";
 import { hasLimit, readSort } from "../records/steps";
 import { SortHeader } from "../table/sorting";
-import { clock, day, duration, timeZone, type Zone } from "../time/format";
+import { clock, day, timeZone, type Zone } from "../time/format";
 import { Failure } from "../ui/Notice";
 import { cssShare, whole } from "../ui/numbers";
 import { VirtualList } from "../ui/VirtualList";
@@ -86,6 +86,7 @@ function ending({ rows, pages, searching, showsHistory, histogram }: Results, qu
   if (pages.hasNextPage) return "Loading more";
   if (pages.data?.pages.at(-1)?.next)
     return `These are the first ${whole(ROWS_MAX)}. Drag over the histogram to see others.`;
+  if (pages.data?.pages.some((page) => page.partial)) return "That is all that could be read. Records are missing.";
   const total = histogram.isPlaceholderData ? undefined : histogram.data?.total;
   if (hasLimit(query) && total !== rows.length)
     return `These are the first ${whole(rows.length)}${total ? ` of ${whole(total)}` : ""}, as the limit step asks.`;
@@ -120,10 +121,10 @@ const Cells = memo(function Cells(props: {
         {parts.map((part, index) => (index % 2 ? <mark key={index}>{part}</mark> : part))}
         {row.status_message && <span className="muted"> {row.status_message.slice(0, TEXT_SHOWN_MAX)}</span>}
       </span>
-      {row.duration_ns !== undefined && (
+      {isSpan(row) && (
         <span className="duration">
-          {duration(row.duration_ns)}
-          <i style={{ width: cssShare(slowness(row.duration_ns)) }} />
+          {spanLength(row)}
+          <i style={{ width: cssShare(slowness(Math.max(1, row.duration_ns ?? 0))) }} />
         </span>
       )}
     </>

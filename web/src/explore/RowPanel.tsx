@@ -6,17 +6,19 @@ import { Properties, type FieldActions } from "../records/Properties";
 import {
   columnsOf,
   findRow,
+  isSpan,
   itemProperties,
   parsedOf,
   propertiesOf,
   rowKey as keyOf,
   severityOf,
+  spanLength,
   timeOfKey,
   twinsBefore,
 } from "../records/row";
 import { readSort } from "../records/steps";
 import { Severity } from "../records/Severity";
-import { duration, fromNanos, fullTime, timeZone, toNanos } from "../time/format";
+import { fromNanos, fullTime, timeZone, toNanos } from "../time/format";
 import { TracePreview } from "../trace/TracePreview";
 import { Choice } from "../ui/Choice";
 import { CopyButton } from "../ui/CopyButton";
@@ -27,6 +29,7 @@ import { useShortcuts } from "../ui/shortcuts";
 import { amend, Link, navigate, useRoute } from "../url/navigation";
 import { traceRoute } from "../url/route";
 import { readAround, SAME_TIME_ROWS_MAX } from "./around";
+import { otherSource, processFilters, serviceFilters } from "./source";
 
 interface Props extends FieldActions {
   scope: api.Scope;
@@ -82,9 +85,7 @@ export function RowPanel({ scope, rowKey, loaded, ...actions }: Props) {
       {row ? (
         <>
           <pre className={/\n\s/.test(row.body ?? "") ? "body stack-trace" : "body"}>
-            {row.duration_ns === undefined
-              ? (row.body ?? row.event_name)
-              : `${row.name}  ·  ${duration(row.duration_ns)}`}
+            {isSpan(row) ? `${row.name}  ·  ${spanLength(row)}` : (row.body ?? row.event_name)}
           </pre>
           <Choice look="tabs" label="Details" value={tab} options={tabs} onChange={(tab) => amend({ tab })} />
           {tab === "around" && <Around signal={scope.signal} row={row} twin={twin} />}
@@ -126,24 +127,44 @@ function Items({
 
 /** What the same process wrote just before and after, whatever the search. */
 function Around({ signal, row, twin }: { signal: api.Signal; row: api.Row; twin: number }) {
+  const isOfService = useRoute().params.around === "service";
+  const filters = isOfService ? serviceFilters(row) : processFilters(row);
   const { data, error, refetch } = useQuery({
-    queryKey: ["around", signal, keyOf([row], 0), twin],
+    queryKey: ["around", signal, keyOf([row], 0), twin, filters],
     queryFn: ({ signal: stop }) =>
-      readAround(row, twin, (request) => api.search({ signal, query: "", ...request }, stop)),
+      readAround(row, twin, (request) => api.search({ signal, query: "", filters, ...request }, stop)),
   });
-  if (error) return <Failure error={error} retry={refetch} />;
-  if (!data) return <Loading>Reading the lines around it</Loading>;
   return (
     <>
-      <p className="aside">
-        From {row.service}
-        {row.host && ` on ${row.host}`}, within an hour, oldest first.
-        {data.isCut && " Too many share one time to show all of its neighbours."}
-      </p>
-      <Caveats answers={data.answers} />
-      <div className="scrolls">
-        <Lines rows={data.rows} current={data.current} />
+      <div className="bar result-tools">
+        <Choice
+          label="Lines of"
+          value={isOfService ? "service" : undefined}
+          options={[
+            [undefined, "This process"],
+            ["service", "The whole service"],
+          ]}
+          onChange={(around) => amend({ around })}
+        />
       </div>
+      {error ? (
+        <Failure error={error} retry={refetch} />
+      ) : !data ? (
+        <Loading>Reading the lines around it</Loading>
+      ) : (
+        <>
+          <p className="aside" title={filters.join(" ")}>
+            From {row.service}
+            {!isOfService && `${row.host ? ` on ${row.host}` : ""}, with this record’s resource`}, within an hour,
+            oldest first.
+            {data.isCut && " Too many share one time to show all of its neighbours."}
+          </p>
+          <Caveats answers={data.answers} />
+          <div className="scrolls">
+            <Lines rows={data.rows} current={data.current} remarkOn={(other) => otherSource(row, other)} />
+          </div>
+        </>
+      )}
     </>
   );
 }

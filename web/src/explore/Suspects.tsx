@@ -79,6 +79,12 @@ export function Suspects({ scope, spike, band }: { scope?: api.Scope; spike: Ran
             {data.shortlist &&
               ` Only the ${plural(data.shortlist.length, "service")} whose counts changed most were read.`}
           </p>
+          {Boolean(data.left_out?.length) && (
+            <p role="note">
+              Not compared, since a retention rule cuts them off within this range:{" "}
+              {data.left_out!.map(({ service, level }) => `${service} ${level}`).join(", ")}.
+            </p>
+          )}
           <Cost answers={[data]} />
         </footer>
       )}

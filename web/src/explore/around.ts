@@ -1,10 +1,9 @@
-// The rows of one process next to a given row, without a gap, in the order of a search for the oldest first.
+// The rows of a search next to a given row, without a gap, in the order of a search for the oldest first.
 //
 // Rows that share a time stay in the server's order. So a search for the newest only finds how far back to go, and
 // every row that is shown comes from a search for the oldest.
 
 import type { Page, Row, Scope } from "../api/search";
-import { only } from "../records/filters";
 import { fingerprint } from "../records/row";
 import { fromNanos, toNanos } from "../time/format";
 
@@ -16,11 +15,10 @@ type Search = (request: Partial<Scope> & { limit: number; order: "newest" | "old
 
 /** `twin` says which it is of the rows that equal it, as an index of `Array.at` among the oldest first. */
 export async function readAround(row: Row, twin: number, search: Search) {
-  const filters = [only("service", row.service), row.host === null ? "-host:*" : only("host", row.host)];
   const answers: Page[] = [];
   const read = async (from: bigint, to: bigint, order: "newest" | "oldest", limit: number) => {
     const range = { from: fromNanos(from < 0n ? 0n : from), to: fromNanos(to), snapshot: answers[0]?.snapshot };
-    const page = await search({ filters, ...range, order, limit });
+    const page = await search({ ...range, order, limit });
     answers.push(page);
     return page;
   };

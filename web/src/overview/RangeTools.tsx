@@ -65,7 +65,7 @@ export function RangeTools({ shown, children }: Props) {
  * An end that gives the same rows as the scope's, without the time that had yet to happen. A link outlives its
  * snapshot, and that time then fills. It is when the search first ran, unless a fast clock has stamped a row later.
  */
-function usePastEnd(scope?: api.Scope): string | undefined {
+export function usePastEnd(scope?: api.Scope): string | undefined {
   const { signal, from, to, snapshot, until: now } = scope ?? {};
   const ahead = signal && from && to && now && from < now && now < to && { signal, query: "", from: now, to, snapshot };
   const { data, isError } = useQuery({

@@ -12,10 +12,13 @@ export function Lines({
   rows,
   current = -1,
   showsService = false,
+  remarkOn,
 }: {
   rows: Row[];
   current?: number;
   showsService?: boolean;
+  /** A row with a remark is set apart from the others. */
+  remarkOn?(row: Row): string;
 }) {
   const zone = timeZone.use();
   const currentLine = useRef<HTMLLIElement>(null);
@@ -23,7 +26,7 @@ export function Lines({
   return (
     <ol className="lines mono">
       {rows.map((row, index) => {
-        const text = row.body ?? row.name ?? "";
+        const [text, remark] = [row.body ?? row.name ?? "", remarkOn?.(row)];
         return (
           <li
             key={index}
@@ -40,6 +43,11 @@ export function Lines({
               {row.event_name && <span className="event-name">{row.event_name}</span>}
               {text.length > TEXT_SHOWN_MAX ? `${text.slice(0, TEXT_SHOWN_MAX)}…` : text}
             </span>
+            {remark && (
+              <small className="clip" title={remark}>
+                {remark}
+              </small>
+            )}
           </li>
         );
       })}

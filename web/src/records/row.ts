@@ -1,6 +1,7 @@
 // A row's fields by the names that a search uses, and a name for the row itself.
 
 import type { Row } from "../api/search";
+import { duration } from "../time/format";
 import { absolute } from "../time/range";
 import type { Route } from "../url/route";
 import { nameIn } from "./filters";
@@ -77,6 +78,10 @@ export function valueOf(row: Row, spelt: string): string | undefined {
   return isColumn ? own(row, name) : (own(row.attributes, name) ?? own(row.resource, name));
 }
 
+export const isSpan = (row: Row) => row.kind !== undefined;
+
+export const spanLength = ({ duration_ns }: Row) => (duration_ns == null ? "no end" : duration(duration_ns));
+
 export const severityOf = (row: Row) => row.level ?? row.status ?? "NONE";
 
 /** FNV-1a. It only has to tell apart the rows of one nanosecond, and is the same whatever a search parses. */
@@ -111,6 +116,6 @@ export const timeOfKey = (key: string) => /^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{9
 export function rowRoute(row: Row): Route {
   const ms = Date.parse(row.time);
   const range = absolute({ fromMs: ms - 300_000, toMs: ms + 60_000 });
-  const view = row.duration_ns === undefined ? "logs" : "spans";
+  const view = isSpan(row) ? "spans" : "logs";
   return { view, params: { q: term("service", row.service), ...range, row: rowKey([row], 0) } };
 }
