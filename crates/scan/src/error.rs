@@ -216,14 +216,25 @@ impl From<DataFusionError> for QueryError {
 
 /// Arrow and DataFusion pass on only the text of a regular expression's error, at times as a bug of their own.
 fn of_a_regex(failure: &str) -> Option<RegexError> {
-    let (_, told) = (failure.split_once("regex parse error:\n"))
+    let (_, told) = (failure.split_once("regex parse error:\n    "))
+        .or_else(|| failure.split_once("regex parse error:\n"))
         .or_else(|| failure.split_once("Regular expression did not compile: "))?;
     let reason = told.lines().find_map(|it| it.strip_prefix("error: "));
-    // The dialect has put a flag before it.
-    let pattern = told.lines().next()?.trim().replacen("(?s)", "", 1);
-    let reason = reason.unwrap_or("it does not compile");
+    let unplaced = || RegexError::Invalid(reason.unwrap_or("it does not compile").to_owned());
+    Some(mistake_in(told.lines().next()?).unwrap_or_else(unplaced))
+}
+
+/// With its place. `None` if the pattern's syntax is right.
+pub(crate) fn mistake_in(pattern: &str) -> Option<RegexError> {
+    // The dialect puts this before a pattern.
+    let pattern = pattern.strip_prefix("(?s)").unwrap_or(pattern);
+    let (reason, at) = match regex_syntax::parse(pattern).err()? {
+        regex_syntax::Error::Parse(it) => (it.kind().to_string(), it.span().start.column),
+        regex_syntax::Error::Translate(it) => (it.kind().to_string(), it.span().start.column),
+        _ => return None,
+    };
     Some(RegexError::Invalid(format!(
-        "{reason}, in '{pattern:.200}'"
+        "{reason}, in '{pattern:.200}' at character {at}"
     )))
 }
 

@@ -22,12 +22,12 @@ use regex_automata::{
 };
 use stratum_model::token::Needle;
 use stratum_plan::{
-    CompiledRegex, Pattern, RegexBudget, RegexUse, Subnet, UNINTERRUPTED_STEPS_MAX,
+    CompiledRegex, Pattern, RegexBudget, RegexError, RegexUse, Subnet, UNINTERRUPTED_STEPS_MAX,
 };
 
 use crate::{
     Interrupt,
-    error::{QueryError, Result},
+    error::{QueryError, Result, mistake_in},
 };
 
 /// What the regex library allows one compiled pattern.
@@ -71,7 +71,11 @@ impl Search {
     }
 
     fn regex(pattern: String, budget: &RegexBudget) -> Result<Self> {
-        let compiled = budget.compile(&pattern, RegexUse::Match)?;
+        let compiled = budget.compile(&pattern, RegexUse::Match);
+        let compiled = compiled.map_err(|error| match error {
+            RegexError::Invalid(_) => mistake_in(&pattern).unwrap_or(error),
+            RegexError::OverBudget => error,
+        })?;
         Ok(Self::Regex(Box::new(Automata {
             stops_early: !compiled.matches_empty,
             // A state takes more than this many bytes, counting its twin for searching backwards.
