@@ -108,7 +108,7 @@ test("from a spike to the bad release, a failing trace and its logs, by links th
   const worst = page.locator("tbody tr").first();
   await expect
     .poll(async () => (await worst.innerText()).split(/\s+/).join(" "))
-    .toBe("payments 1/s 150 6.3% 60 ms Logs Spans");
+    .toBe("payments no server spans 1/s 150 6.3% 60 ms Logs Spans");
   await worst.getByRole("link", { name: "Logs" }).click();
   await expectTotal(page, "2,400 logs");
 
