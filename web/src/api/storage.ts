@@ -2,6 +2,7 @@
 
 import type { Range } from "../time/range";
 import { request, requestJson } from "./request";
+import type { Kind } from "./saved";
 import type { Signal } from "./search";
 
 export interface Amount {
@@ -43,9 +44,32 @@ export interface Preview {
   grace: string;
 }
 
-export interface PurgeRequest {
+export interface SweepRequest {
   query: string;
   signal: Signal;
+  /** Also finds the terms without a field within any text of a record. */
+  anywhere?: boolean;
+  /** Takes a regular expression that matches nearly anything. */
+  allow_vague?: boolean;
+}
+
+/** Where a value still is. The `name` is null for a key that may not read. */
+export interface Quote {
+  place: "document" | "revision" | "firing_alert" | "finished_alert" | "group";
+  kind: Kind;
+  name: string | null;
+  count: number;
+}
+
+/** Of saved documents and alerts. */
+export interface Sweep {
+  /** The earlier revisions and finished alerts that were erased, or in a dry run would be. */
+  swept: number;
+  still_quoted: Quote[];
+  regex_not_applied: boolean;
+}
+
+export interface PurgeRequest extends SweepRequest {
   from: string;
   to?: string | null;
   snapshot?: DryRun["snapshot"];
@@ -58,8 +82,10 @@ export interface Purge {
   requested_at: string;
 }
 
-export interface DryRun {
+export interface DryRun extends Sweep {
   rows: number;
+  /** Those that only `anywhere` would add. Null if they could not be counted in time. */
+  rows_elsewhere: number | null;
   rows_max: number;
   snapshot?: number;
   from: string;
@@ -88,6 +114,9 @@ export const setRetention = (change: Change) =>
   request(RETENTION, NEVER, change, undefined, { method: "PUT", headers: {} });
 
 export const purges = async (signal: AbortSignal) => (await requestJson<{ purges: Purge[] }>(PURGES, signal)).purges;
+
+export const sweep = ({ query, signal, anywhere, allow_vague }: SweepRequest) =>
+  requestJson<Sweep>(`${PURGES}/sweep`, NEVER, { query, signal, anywhere, allow_vague });
 
 export const dryRun = (asked: PurgeRequest) =>
   requestJson<DryRun>(PURGES, NEVER, { ...asked, timeout_ms: PURGE_TIMEOUT_MS, dry_run: true });

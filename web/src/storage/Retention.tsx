@@ -162,7 +162,7 @@ function Confirmation({ change, losses, onClose, onChanged }: Props) {
   return (
     <Dialog title="Change the retention?" isBusy={saving.isPending} onClose={onClose}>
       <div className="confirming">
-        <ul className="saved-list retention-changes" aria-label="Changes">
+        <ul className="saved-list wrapping" aria-label="Changes">
           {changes.map(([verb, rule], index) => (
             <li key={index}>
               <b>{verb}</b> <span className="mono">{rule}</span>
