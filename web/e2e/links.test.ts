@@ -3,8 +3,8 @@
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
 import { address, cells, copyLink, expectTotal, expire, press, results, setUp } from "./browser";
-import { settledTotal } from "./clicking";
-import { logs, type Line } from "./otlp";
+import { settledTotal, totalAfter } from "./clicking";
+import { logs, spanId, spans, traceId, type Line } from "./otlp";
 
 const { cluster, open } = setUp();
 
@@ -97,4 +97,42 @@ test.each<[string, (pod: string) => [resource: object, attributes: Line["attribu
   await expect.poll(() => lines.count()).toBe(9);
   const marks = await lines.locator("small").allInnerTexts();
   expect(marks.map((it) => it.split("=")[1]).join("")).toBe("131313");
+});
+
+test("a search that names its own times is not cut to the last hour, or says that it is", async () => {
+  const [ms, id] = [Date.now() - 5 * 3_600_000, "4bf92f3577b34da6a3ce929d0e0e4736"];
+  await send("earlier", 4, { ms, traceId: id });
+  const since = `service:earlier time>${new Date(ms - 1000).toISOString()}`;
+  for (const q of [since, `${id} | stats count()`]) {
+    const page = await open(address("/logs", { q }));
+    await expectTotal(page, "4 logs");
+    expect(await page.getByTitle("Time range").innerText()).toMatch(/– now$/);
+    expect(await totalAfter(page, () => page.getByTitle("Show only level:info").click())).toBe(4);
+    expect(await totalAfter(page, () => press(page, "Ask again"))).toBe(4);
+  }
+  const cut = await open(address("/logs", { q: since, from: "now-1h" }));
+  await cut.getByRole("note").getByText("names earlier times than this range").waitFor();
+});
+
+test("Find the cause looks at the whole range, and not at a spike within the incident", async () => {
+  const ms = Date.now() - 600_000;
+  for (let minute = 0; minute < 9; minute++)
+    await send("failing", minute === 6 ? 300 : 3, { ms: ms + minute * 60_000, level: "ERROR" });
+  const page = await open(address("/logs", { q: "service:failing" }));
+  await settledTotal(page);
+  await press(page, "Find the cause");
+  await page.getByRole("button", { name: "Spike at" }).first().waitFor();
+  expect(await page.getByRole("button", { name: "The whole range" }).getAttribute("aria-pressed")).toBe("true");
+});
+
+test("a span without an end is said to have none", async () => {
+  const request = spans({ "service.name": "endless" }, [
+    { traceId: traceId(7), spanId: spanId(7), ms: Date.now() - 1000, lastsMs: 1, name: "hang" },
+  ]);
+  request.resourceSpans[0]!.scopeSpans[0]!.spans[0]!.endTimeUnixNano = "0";
+  await cluster.send("/v1/traces", request);
+  await results(await open("/spans"))
+    .getByText("no end")
+    .waitFor();
+  await (await open(`/trace/${traceId(7)}`)).getByText("no end").first().waitFor();
 });

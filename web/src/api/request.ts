@@ -41,6 +41,8 @@ export interface Answer {
   isRenewed?: boolean;
   /** Of a search: its rounded range was made to end before now. */
   ends_early?: boolean;
+  /** Of a search: it names times before its range. */
+  starts_late?: boolean;
   /** Of a search with `in_trace:` or `under:`: the times of the spans that they looked at. */
   related?: { from: string; to: string | null };
   stats: { elapsed_ms: number; bytes_read: number; requests: number; bytes_total?: number };

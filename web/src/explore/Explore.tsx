@@ -11,7 +11,7 @@ import { splitTerms } from "../records/query";
 import { findRow, parsedNames, rowKey } from "../records/row";
 import { isOrdered, rowsQuery, unordered, writeStats } from "../records/steps";
 import { SavedButton } from "../saved/SavedDialog";
-import { duration } from "../time/format";
+import { duration, shortTime } from "../time/format";
 import { rangeOf, resolve, within, type Interval, type Range } from "../time/range";
 import { Choice } from "../ui/Choice";
 import { Caveats, Cost, SoFar } from "../ui/Cost";
@@ -43,6 +43,9 @@ const FIRST_CHART = {
   spans: { measure: "p95", of: "duration", by: "", time: "time()" },
 };
 
+/** An hour, with what rounding adds. */
+const DEFAULT_RANGE_MAX_MS = 62 * 60_000;
+
 type Tab = "rows" | "patterns" | "latency" | "chart";
 const TABS: [Tab, string][] = [
   ["rows", "Rows"],
@@ -53,13 +56,18 @@ const TABS: [Tab, string][] = [
 
 export function Explore({ signal }: { signal: Signal }) {
   const { params } = useRoute();
-  const [query, range] = [params.q ?? "", rangeOf(params)];
+  const query = params.q ?? "";
+  // Without a start, the server reaches back as far as the search itself asks.
+  const asked = params.from || params.to ? rangeOf(params) : { to: "now" };
   const isLive = Boolean(params.live) && !isOrdered(query);
   const filters = filtersOf(params);
   // All but the table is about the rows that go into it.
-  const scope = { signal, query: rowsQuery(query), filters, ...range, allow_partial: Boolean(params.partial) };
+  const scope = { signal, query: rowsQuery(query), filters, ...asked, allow_partial: Boolean(params.partial) };
   const results = useResults({ ...scope, ...heldBy(params) }, query, isLive);
   const { pages, searching, first, pinned, still, rows, older, counts, histogram, answers } = results;
+  const reachesBack =
+    first && !params.from && Date.parse(first.stats.now) - Date.parse(first.from ?? "") > DEFAULT_RANGE_MAX_MS;
+  const range = rangeOf(reachesBack ? { ...params, from: shortTime(first.from!) } : params);
   const late = older.filter(({ time }) => time < (pinned?.from ?? "")).length;
   const tableScope = still && scope.query !== query ? { ...still, query } : undefined;
   const table = useTable(tableScope);
@@ -152,8 +160,8 @@ export function Explore({ signal }: { signal: Signal }) {
           isBusy={pages.isFetching}
           onSubmit={submit}
         />
-        <SavedButton search={{ signal, query, filters }} range={readRange(params.range) ?? range} />
-        <RangeTools shown={linked}>
+        <SavedButton search={{ signal, query, filters }} range={readRange(params.range) ?? rangeOf(params)} />
+        <RangeTools shown={linked} range={range}>
           <button aria-label="Live" aria-pressed={isLive} title="Live tail (l)" onClick={toggleLive}>
             {isLive ? <i className="pulse" /> : <Icon name="play" />}
             <span className="wide-only">Live</span>

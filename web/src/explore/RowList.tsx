@@ -2,11 +2,11 @@ import { memo, useMemo } from "react";
 import type { Row, Signal } from "../api/search";
 import { nameInSteps, withoutSource } from "../records/filters";
 import { highlighter } from "../records/query";
-import { isSpan, parsedNames, severityOf, spanLength, valueOf } from "../records/row";
+import { isSpan, parsedNames, severityOf, valueOf } from "../records/row";
 import { Severity } from "../records/Severity";
 import { hasLimit, readSort } from "../records/steps";
 import { SortHeader } from "../table/sorting";
-import { clock, day, timeZone, type Zone } from "../time/format";
+import { clock, day, spanLength, timeZone, type Zone } from "../time/format";
 import { Failure } from "../ui/Notice";
 import { cssShare, whole } from "../ui/numbers";
 import { VirtualList } from "../ui/VirtualList";
@@ -123,7 +123,7 @@ const Cells = memo(function Cells(props: {
       </span>
       {isSpan(row) && (
         <span className="duration">
-          {spanLength(row)}
+          {spanLength(row.duration_ns)}
           <i style={{ width: cssShare(slowness(Math.max(1, row.duration_ns ?? 0))) }} />
         </span>
       )}

@@ -12,13 +12,12 @@ import {
   propertiesOf,
   rowKey as keyOf,
   severityOf,
-  spanLength,
   timeOfKey,
   twinsBefore,
 } from "../records/row";
 import { readSort } from "../records/steps";
 import { Severity } from "../records/Severity";
-import { fromNanos, fullTime, timeZone, toNanos } from "../time/format";
+import { fromNanos, fullTime, spanLength, timeZone, toNanos } from "../time/format";
 import { TracePreview } from "../trace/TracePreview";
 import { Choice } from "../ui/Choice";
 import { CopyButton } from "../ui/CopyButton";
@@ -85,7 +84,7 @@ export function RowPanel({ scope, rowKey, loaded, ...actions }: Props) {
       {row ? (
         <>
           <pre className={/\n\s/.test(row.body ?? "") ? "body stack-trace" : "body"}>
-            {isSpan(row) ? `${row.name}  ·  ${spanLength(row)}` : (row.body ?? row.event_name)}
+            {isSpan(row) ? `${row.name}  ·  ${spanLength(row.duration_ns)}` : (row.body ?? row.event_name)}
           </pre>
           <Choice look="tabs" label="Details" value={tab} options={tabs} onChange={(tab) => amend({ tab })} />
           {tab === "around" && <Around signal={scope.signal} row={row} twin={twin} />}

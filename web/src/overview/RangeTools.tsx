@@ -2,7 +2,7 @@ import { skipToken, useQuery } from "@tanstack/react-query";
 import type { ReactNode } from "react";
 import * as api from "../api/search";
 import { justAfter, period, timeZone } from "../time/format";
-import { rangeOf } from "../time/range";
+import { rangeOf, type Range } from "../time/range";
 import { CopyButton } from "../ui/CopyButton";
 import { IconButton } from "../ui/Icon";
 import { askAgain, changed, update, useRoute } from "../url/navigation";
@@ -36,11 +36,13 @@ export function Bounds({ of }: { of?: { from: string | null; to: string | null }
 interface Props {
   /** What the figures on the screen are of. */
   shown?: api.Scope;
+  /** If it is not the one in the address. */
+  range?: Range;
   children?: ReactNode;
 }
 
 /** The right-hand end of a toolbar. */
-export function RangeTools({ shown, children }: Props) {
+export function RangeTools({ shown, range, children }: Props) {
   const { params } = useRoute();
   const to = usePastEnd(shown);
   // "The last hour" would be another hour by the time that a colleague looked.
@@ -53,7 +55,11 @@ export function RangeTools({ shown, children }: Props) {
   };
   return (
     <>
-      <RangePicker range={rangeOf(params)} chosen={readRange(params.range)} onChange={(range) => setRange(range)} />
+      <RangePicker
+        range={range ?? rangeOf(params)}
+        chosen={readRange(params.range)}
+        onChange={(range) => setRange(range)}
+      />
       {children}
       <IconButton icon="refresh" label="Ask again" shortcut="r" onClick={() => askAgain()} />
       <CopyButton icon="link" className="" label="Copy a link to exactly this time" text={link} disabled={!to} />

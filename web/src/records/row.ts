@@ -1,7 +1,6 @@
 // A row's fields by the names that a search uses, and a name for the row itself.
 
 import type { Row } from "../api/search";
-import { duration } from "../time/format";
 import { absolute } from "../time/range";
 import type { Route } from "../url/route";
 import { nameIn } from "./filters";
@@ -79,8 +78,6 @@ export function valueOf(row: Row, spelt: string): string | undefined {
 }
 
 export const isSpan = (row: Row) => row.kind !== undefined;
-
-export const spanLength = ({ duration_ns }: Row) => (duration_ns == null ? "no end" : duration(duration_ns));
 
 export const severityOf = (row: Row) => row.level ?? row.status ?? "NONE";
 

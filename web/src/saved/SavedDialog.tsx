@@ -9,6 +9,7 @@ import { describe, isRelative, rangeOf, type Range } from "../time/range";
 import { Dialog } from "../ui/Dialog";
 import { IconButton } from "../ui/Icon";
 import { Link, navigate, sendTyped, useRoute } from "../url/navigation";
+import { hasChosenRange } from "../url/pin";
 import type { Params } from "../url/route";
 import { dashboardRoute, exploreRoute, useChange, useSaved } from "./queries";
 import { ruleQuery } from "./rule";
@@ -44,11 +45,12 @@ export function SavedButton(props: Props) {
 function SavedDialog({ search, range, onClose }: Props & { onClose(): void }) {
   const [searches, dashboards, change] = [useSaved("searches"), useSaved("dashboards"), useChange()];
   const [[typedName, setName], [typedBoardName, setBoardName]] = [useState(""), useState("")];
-  const [name, boardName, view] = [typedName.trim(), typedBoardName.trim(), viewIn(useRoute().params)];
+  const [name, boardName, { params }] = [typedName.trim(), typedBoardName.trim(), useRoute()];
+  const shown = { view: viewIn(params), ...(hasChosenRange(params) ? range : { from: undefined, to: undefined }) };
   const existing = searches.data?.find((it) => it.name === name);
   const saveSearch = () =>
     change.run(() =>
-      api.save("searches", { ...existing, name, document: { ...existing?.document, ...search, ...range, view } }),
+      api.save("searches", { ...existing, name, document: { ...existing?.document, ...search, ...shown } }),
     );
   const board = dashboards.data?.find((it) => it.name === boardName) ?? {
     name: boardName,

@@ -76,6 +76,8 @@ export function duration(nanos: number, digits = 3): string {
   return nanos === 0 ? "0" : `${Number((nanos / size).toPrecision(digits))} ${unit}`;
 }
 
+export const spanLength = (nanos?: number | null) => (nanos == null ? "no end" : duration(nanos));
+
 /** Without rounding, as in `1.5ms`, `90s` or `2min`. */
 export function exactDuration(nanos: number, gap = ""): string {
   const fits = (size: number) => Math.abs(nanos) >= size && nanos % (size > 1e9 ? size : size / 1000) === 0;

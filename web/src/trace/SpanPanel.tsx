@@ -6,7 +6,7 @@ import { parseNested } from "../records/members";
 import { Properties } from "../records/Properties";
 import { term } from "../records/query";
 import { itemProperties, propertiesOf } from "../records/row";
-import { duration } from "../time/format";
+import { duration, spanLength } from "../time/format";
 import { absolute } from "../time/range";
 import { Caveats } from "../ui/Cost";
 import { IconButton } from "../ui/Icon";
@@ -15,7 +15,7 @@ import { percent, whole } from "../ui/numbers";
 import { amend, Link, navigate } from "../url/navigation";
 import { asTraceId, traceRoute, type Route } from "../url/route";
 import { useLogs, type Logs } from "./queries";
-import type { Span, Trace } from "./tree";
+import { lengthOf, type Span, type Trace } from "./tree";
 
 const KINDS = ["unspecified", "internal", "server", "client", "producer", "consumer"];
 const SIMILAR_WITHIN_MS = 30 * 60_000;
@@ -48,7 +48,7 @@ export function SpanPanel({
   const attributes = (values?: KeyValue[]) => propertiesOf("attributes", attributeTexts(values));
   const critical = span.critical.reduce((total, [start, end]) => total + end - start, 0);
   const facts = {
-    Duration: duration(span.end - span.start),
+    Duration: spanLength(lengthOf(span)),
     "Starts at": duration(span.start),
     "Critical path": percent(critical / trace.duration),
     Kind: KINDS[raw.kind ?? 0],

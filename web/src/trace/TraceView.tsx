@@ -15,7 +15,7 @@ import { Minimap } from "./Minimap";
 import { useLogs, useTrace } from "./queries";
 import { Facts, SpanPanel, TraceLogsPanel } from "./SpanPanel";
 import { NoTrace } from "./TracePreview";
-import { findSpan, mentions, visibleSpans, type Span, type Trace } from "./tree";
+import { findSpan, lengthOf, mentions, visibleSpans, type Span, type Trace } from "./tree";
 import { Waterfall, type Zoom } from "./Waterfall";
 
 export function TraceView({ traceId }: { traceId?: string }) {
@@ -127,7 +127,7 @@ function Loaded({ traceId, trace, answer }: { traceId: string; trace: Trace; ans
       it.service,
       it.name,
       it.start,
-      it.end - it.start,
+      lengthOf(it),
       it.failed,
     ]),
   });

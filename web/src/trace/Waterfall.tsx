@@ -1,11 +1,11 @@
 import "./waterfall.css";
 import type { CSSProperties } from "react";
-import { duration } from "../time/format";
+import { duration, spanLength } from "../time/format";
 import { seriesColor } from "../ui/colors";
 import { Icon } from "../ui/Icon";
 import { cssShare, plural } from "../ui/numbers";
 import { VirtualList } from "../ui/VirtualList";
-import type { Span, Trace } from "./tree";
+import { lengthOf, type Span, type Trace } from "./tree";
 
 /** Deeper spans are drawn at this depth, so that their names stay in view. */
 const INDENT_MAX = 14;
@@ -107,7 +107,7 @@ function Bar({ span, zoom: [from, to] }: { span: Span; zoom: Zoom }) {
     <span className="span-track">
       {isInView(span.start, span.end) && (
         <span className="span-bar" style={place(span.start, span.end)}>
-          <span className={side}>{duration(span.end - span.start)}</span>
+          <span className={side}>{spanLength(lengthOf(span))}</span>
         </span>
       )}
       {span.critical

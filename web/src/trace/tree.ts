@@ -26,6 +26,9 @@ export interface Span {
   raw: OtlpSpan;
 }
 
+/** Null for a span without an end, which is drawn at its start. */
+export const lengthOf = ({ start, end, raw }: Span) => (Number(raw.endTimeUnixNano ?? 0) === 0 ? null : end - start);
+
 export interface Trace {
   /** Parents before their children, and siblings by their start. */
   spans: Span[];

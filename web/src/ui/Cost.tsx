@@ -50,7 +50,7 @@ export function SoFar({ preview }: { preview?: { progress: number } }) {
 }
 
 /** What can be amiss with an answer. */
-export type Flaws = Partial<Pick<Answer, "partial" | "stale" | "isRenewed" | "ends_early">>;
+export type Flaws = Partial<Pick<Answer, "partial" | "stale" | "isRenewed" | "ends_early" | "starts_late">>;
 
 export function Caveats({ answers }: { answers: (Flaws | undefined)[] }) {
   return (
@@ -65,6 +65,11 @@ export function Caveats({ answers }: { answers: (Flaws | undefined)[] }) {
         <p className="aside" role="note">
           Stratum is busy, so this range ends up to a minute before now. For the newest records use Live, or type the
           times.
+        </p>
+      )}
+      {answers.some((answer) => answer?.starts_late) && (
+        <p className="aside" role="note">
+          The search names earlier times than this range, which leaves them out. Choose a longer range to see them.
         </p>
       )}
       {answers.some((answer) => answer?.partial) && (

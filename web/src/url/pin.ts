@@ -34,13 +34,20 @@ export const fixedTo = ({ from, to, snapshot, until }: Pin): Params => ({
   range: undefined,
 });
 
+/** Ends a `range` that nobody chose. */
+const UNCHOSEN = "_default";
+
+/** If not, a search covers the last hour, or the times that it names itself. */
+export const hasChosenRange = ({ from, to, range }: Params) => Boolean(from || to) && !range?.endsWith(UNCHOSEN);
+
 /** The parameters that pin an address until something new is asked. */
 export function pinnedTo(pin: Pin, params: Params): Params {
   const chosen = readRange(params.range) ?? rangeOf(params);
-  return { ...fixedTo(pin), range: isRelative(chosen) ? writeRange(chosen) : undefined };
+  const range = writeRange(chosen) + (hasChosenRange(params) ? "" : UNCHOSEN);
+  return { ...fixedTo(pin), range: isRelative(chosen) ? range : undefined };
 }
 
 export function unpinned(params: Params): Params {
   const chosen = readRange(params.range);
-  return chosen ? fixedTo(chosen) : { snapshot: undefined, until: undefined };
+  return chosen ? fixedTo(hasChosenRange(params) ? chosen : {}) : { snapshot: undefined, until: undefined };
 }
