@@ -137,6 +137,7 @@ These eight, in order, explain why Stratum has its shape.
 | [members.md](members.md), [two-readings.md](two-readings.md) | members of lists and maps without losing the shortcuts; when only the rows can tell what a search means |
 | [habits-in-searches.md](habits-in-searches.md), [spans-without-an-end.md](spans-without-an-end.md) | LogQL, ids, numbers and times as people type them; a duration that is unknown |
 | [web-ui-times.md](web-ui-times.md) | why only a range that ends now is rounded, and what a link carries |
+| [web-ui-in-an-incident.md](web-ui-in-an-incident.md) | what a request and a process are, merging two editors' drafts, and which columns a chart draws |
 | [jaeger-limits.md](jaeger-limits.md) | Jaeger's parameters, huge traces, estimates and stale answers |
 | [suspects.md](suspects.md), [steps-and-patterns.md](steps-and-patterns.md) | naming the cause of a spike; pipes, patterns and relations within one scan |
 | [suspects-at-the-defaults.md](suspects-at-the-defaults.md) | finding the cause in any range that holds the incident |

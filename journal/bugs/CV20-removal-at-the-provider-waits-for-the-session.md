@@ -1,7 +1,7 @@
 # CV20: Someone who is removed at the provider keeps their session
 
-- **State:** open
-- **Test:** `web/e2e/signon.test.ts`, "someone who is removed at the provider is put out"
+- **State:** no bug. It is usual for OpenID Connect, docs/sign-on.md states it, and `revoked` ends a person's sessions within 2 s
+- **Test:** `web/e2e/signon.test.ts`, "someone who is removed at the provider keeps their session, and cannot sign in again"
 
 ## How it showed
 Independent testing read it in the manual. The provider is asked only at sign-in, so rights last for `--session-lifetime`, 12 hours, unless the person is also listed as `revoked`.

@@ -1,7 +1,7 @@
 # TK5: In Live, listed rows are missing from the CSV and the link
 
-- **State:** partly fixed. What is left is the further rows of a link
-- **Test:** `web/e2e/open.test.ts`: "late rows that Live lists are in its CSV and behind its link", "rows that Live's range has moved past stay in its CSV and behind its link", and "known issue: a link from Live has only the rows that are listed"
+- **State:** fixed. The further rows of a link are no bug: a link is a range, as the page and the manual say
+- **Test:** `web/e2e/open.test.ts`: "late rows that Live lists are in its CSV and behind its link", "rows that Live's range has moved past stay in its CSV and behind its link", and "a link from Live is a range, so it has unlisted rows of a late row's time, as the page says"
 
 ## How it showed
 Independent testing found it. Release 0.2 has it too. Live over the last 15 minutes listed 6 rows, 5 of them from a backlog that was 20 minutes old. The CSV and the link had 1.
