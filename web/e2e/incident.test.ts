@@ -125,7 +125,7 @@ test("from a spike to the bad release, a failing trace and its logs, by links th
   await record.getByText("charged order 1797").waitFor();
   const shown = () => Promise.all([results(page).first().innerText(), record.innerText()]);
   const before = await shown();
-  await expect.poll(() => page.url()).toContain("tab=around");
+  await expect.poll(() => page.url()).toContain("tab=around&around=service");
   await page.reload();
   await expect.poll(shown).toEqual(before);
 

@@ -82,7 +82,7 @@ test("a click on a figure finds what it counted, until the search is asked again
     (page) => drag(page, 0.1, 0.99),
   ];
   for (const click of clicks) {
-    const page = await open("/logs?q=service:clicked&as=patterns");
+    const page = await open("/logs?q=service:clicked&as=patterns&from=now-1h");
     await page.locator(".pattern").waitFor();
     const total = await settledTotal(page);
     await send("clicked", ...inMinutes(3));
