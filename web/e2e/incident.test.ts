@@ -122,6 +122,10 @@ test("from a spike to the bad release, a failing trace and its logs, by links th
   await results(page).filter({ hasText: "order 1796" }).click();
   const record = page.getByRole("complementary", { name: "Record" });
   await record.getByRole("button", { name: "Around it" }).click();
+  // The other release is another process, though it has the same host.
+  await record.getByText("refused order 1798").waitFor();
+  expect(await record.getByText("charged order").count()).toBe(0);
+  await record.getByRole("button", { name: "The whole service" }).click();
   await record.getByText("charged order 1797").waitFor();
   const shown = () => Promise.all([results(page).first().innerText(), record.innerText()]);
   const before = await shown();

@@ -69,7 +69,7 @@ test.each([
 ])("the mistake in %s is named, with its place", async (expression) => {
   const page = await run(`SELECT ${expression} FROM logs`);
   expect(await page.getByRole("alert").locator("pre").innerText()).toBe(
-    "this regular expression cannot be used: unclosed group, at character 2 of 'a(b'",
+    "this regular expression cannot be used: unclosed group, in 'a(b' at character 2",
   );
 });
 
