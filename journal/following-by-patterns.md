@@ -48,3 +48,20 @@ A deleted file's copy is taken over on the same test, unless another store or ke
 ## The model test
 
 `cli::follow::sweep` has four more schemes of the real logrotate, with `extension .log` and `olddir`, each without and with its patterns, and with a neighbour's `app.99.log`. Each line is stored or its log was named in a warning; with the patterns no line is lost and no timed one doubled; and no line of the neighbour's is stored.
+On 0.3 it fails, as do the eleven other new tests of the follower and its zones.
+
+## The leads
+
+**The sweep that once lost lines** ([following.md](following.md#measured)). 80 histories of each of the two sweeps, on a machine with three times as much work as cores, lost none. So it stays unexplained, and a stray SIGKILL remains the likeliest cause.
+
+**Is each double of the loader's sweep a stated one?** Of 120 histories of logging, rotation and loads, none lost a line and 33 doubled some. In each the command said that it stored a file as new.
+
+| the text, and what was done to it | histories |
+|---|--:|
+| It has no times | 19 |
+| It is timed and not unique, and logrotate's `copy` leaves the original | 5 |
+| The same, in a mirror that deletes nothing | 8 |
+| One line, which is too few to be timed | 1 |
+
+To check the last three rows, 120 further histories had only timed kinds of text, no `copy`, and no such mirror. None lost a line. 15 doubled one to three, which is what a generation of those histories has within its first second, before it counts as timed.
+So every double is of a kind that [the manual](../docs/cli.md#loading-again) lists: text that may be a copy, or equal events. Those runs also had a frame after every seventh line, so they tried [joined stack traces](stack-traces.md) through 28 schemes of rotation.

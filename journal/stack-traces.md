@@ -37,6 +37,8 @@ It also has its own test for a warning, and does not ask the parser of levels: t
 
 A follower's last line of text now waits one more poll, and a warning or an error a second. JSON does not wait.
 
+The first version never sent the last line of a file that is allocated ahead. Such a file is looked into at every poll, which gave its reader something to read, so it never counted as idle. A reader now goes on only if the file has grown.
+
 ## Release 0.3
 
 A known file without boundaries was last seen by 0.3, and the lines that it may have sent stay separate. For a load those are the recorded lines. A follower sends further than it records, so there they are all that the file has when it is next seen.
@@ -66,4 +68,4 @@ The same number says from where `[]` is an empty array, since that too changes w
 
 ## A container's service
 
-Two workloads whose container is `app` were one service. The service is now the workload, as in OpenTelemetry's rule, which is all that the path of a log offers without asking the API server. Kubernetes draws its suffixes from letters without vowels, so `debug-shell` keeps its name. A bare pod whose last word is five consonants loses that word. Uids do not cover the service, so nothing is stored again.
+Two workloads whose container is `app` were one service. The service is now the workload, as in OpenTelemetry's rule, which is all that the path of a log offers without asking the API server. Kubernetes draws its suffixes from letters without vowels, so `debug-shell` keeps its name. A bare pod whose last word is five consonants loses that word. Static pods end in their node's name, which would have made a service of `etcd` on each node, so a bare pod that begins with its container's name has that. Uids do not cover the service, so nothing is stored again.

@@ -49,10 +49,14 @@ impl Container {
         }
     }
 
-    /// The pod's name, without what its controller added.
+    /// The pod's name, without what its controller added. A pod that has none may be a static one, which is named
+    /// after its container and its node, as `etcd-master` is.
     pub fn workload(&self) -> &str {
-        let name = POD.captures(&self.pod).and_then(|it| it.get(1));
-        name.map_or(&self.pod, |it| it.as_str())
+        match POD.captures(&self.pod).and_then(|it| it.get(1)) {
+            Some(workload) => workload.as_str(),
+            None if self.pod.starts_with(&format!("{}-", self.name)) => &self.name,
+            None => &self.pod,
+        }
     }
 
     /// As OpenTelemetry names them.
@@ -83,6 +87,7 @@ mod tests {
             ("kafka-broker-12", "kafka-broker"),
             ("api-2-0", "api-2"),
             ("debug-shell", "debug-shell"),
+            ("app-master", "app"),
         ] {
             let folder = format!("/var/log/pods/shop_{pod}_0b1c/app");
             assert_eq!(

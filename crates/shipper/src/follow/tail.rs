@@ -211,7 +211,8 @@ impl Tail {
         if seen.has_moved_from(&self.known.seen) {
             return Ok(true);
         }
-        if new.length > old.length {
+        let has_grown = new.length > old.length;
+        if has_grown {
             (self.active_at, self.is_finished) = (Instant::now(), false);
             (self.known.has_unread_text, self.saved_position) = (true, None);
         } else if seen.written != written_at(&old.metadata)
@@ -230,8 +231,9 @@ impl Tail {
         known.block = seen.block.or(known.block);
         (self.source, self.new_time_since) = (new, None);
         match &mut self.reader {
-            Some(reader) if !self.source.is_packed() => reader.go_on_in(&self.source),
-            _ => self.reader = None,
+            _ if self.source.is_packed() => self.reader = None,
+            Some(reader) if has_grown || has_failed => reader.go_on_in(&self.source),
+            _ => {}
         }
         Ok(false)
     }

@@ -137,3 +137,10 @@ async fn what_was_sent_a_line_at_a_time_stays_so_and_what_follows_is_joined() {
             .await;
     }
 }
+
+/// Such a file is looked into at every poll, since a write through memory changes neither its time nor its length.
+#[tokio::test]
+async fn the_last_line_of_a_file_that_is_allocated_ahead_waits_no_longer_than_another() {
+    let mut rig = Rig::following(&format!("1\n2\n{}", "\0".repeat(8192))).await;
+    rig.expect(&["1", "2"]).await;
+}
