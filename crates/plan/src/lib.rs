@@ -37,7 +37,7 @@ pub use predicate::{Comparison, Literal, Pattern, Predicate, like, looks_like_id
 pub use request::{InvalidRequest, Measure, Output, ScanRequest, SortKey};
 pub use scalar::Scalar;
 pub use slices::TimeCuts;
-pub use sources::{Counter, RollupPlan, Share, Sources};
+pub use sources::{Counter, RollupPlan, Share, Sources, assert_tiled};
 pub use stratum_extract::{
     CompiledRegex, EVERY_KEY, EXACT_FLOAT_MAX, Extraction, Extractor, LOTS, Member, NAMED_UNITS,
     Number, Quantity, RegexBudget, RegexError, RegexUse, Subnet, UNINTERRUPTED_STEPS_MAX,

@@ -11,7 +11,8 @@
 //! services, since their periods are longer and they do not count by operation.
 //!
 //! Invariant: each row is counted once. Either answers for the rows that it has within its tiles,
-//! and rows are read for all else: the edges, and the files that it does not have.
+//! and rows are read for all else: the edges, and the files that it does not have. [`assert_tiled`] holds
+//! that for times, and [`crate::summaries::PeriodAccounts`] for the services within a tile.
 
 use stratum_format::{Column, Counts, Fixed, Grain, Severities};
 use stratum_model::{Entry, TimeRange};
@@ -120,6 +121,10 @@ impl RollupPlan {
         let tiles = coarsest.tile(finest, request.times, |times| cells_in(times) <= cells_max);
         let counted = tiles.iter().map(|tile| tile.1).reduce(TimeRange::hull)?;
         let dense_tiles = coarsest.tile(finest, request.times, |_| false);
+        for tiles in [&tiles, &dense_tiles] {
+            let edges = request.times.without(counted);
+            assert_tiled(request.times, tiles.iter().map(|it| it.1).chain(edges));
+        }
         Some(Self {
             counted,
             finest,
@@ -151,6 +156,23 @@ impl Share {
             Self::Instead(_, counted) => [times.intersection(counted), TimeRange::EMPTY],
         }
     }
+}
+
+/// Panics unless each time of `whole` is in exactly one of the `parts`, and no other time is. A plan that fails
+/// this would give a wrong count, which nothing later could notice.
+#[track_caller]
+pub fn assert_tiled(whole: TimeRange, parts: impl IntoIterator<Item = TimeRange>) {
+    let mut parts = Vec::from_iter(parts.into_iter().filter(|it| !it.is_empty()));
+    parts.sort_unstable();
+    let touch = |pair: &[TimeRange]| pair[0].max.checked_add(1) == Some(pair[1].min);
+    let has_ends = match parts.first().zip(parts.last()) {
+        Some((first, last)) => (first.min, last.max) == (whole.min, whole.max),
+        None => whole.is_empty(),
+    };
+    assert!(
+        has_ends && parts.windows(2).all(touch),
+        "{parts:?} do not make up {whole:?}"
+    );
 }
 
 /// Whether it needs seconds or minutes throughout, and rollups have very many of those.
@@ -190,6 +212,24 @@ mod tests {
 
     use super::*;
     use crate::Predicate;
+
+    #[test]
+    fn a_gap_an_overlap_or_a_stray_time_fails_a_plan() {
+        let holds = |parts: &'static [(i64, i64)]| {
+            let parts = parts.iter().map(|&(min, max)| TimeRange { min, max });
+            std::panic::catch_unwind(|| assert_tiled(TimeRange { min: 0, max: 9 }, parts)).is_ok()
+        };
+        assert!(holds(&[(5, 9), (7, 6), (0, 4)]));
+        for parts in [
+            &[][..],
+            &[(0, 3), (5, 9)],
+            &[(0, 5), (5, 9)],
+            &[(0, 10)],
+            &[(0, 9), (0, 9)],
+        ] {
+            assert!(!holds(parts), "{parts:?}");
+        }
+    }
 
     #[test]
     fn rollups_answer_only_what_they_count_by() {

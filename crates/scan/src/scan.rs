@@ -116,6 +116,9 @@ impl Scan {
             (_, Some(plan), Batcher::Groups(aggregation)) => {
                 let edges = self.edges_to_read_apart(aggregation, &plan);
                 let answered = edges.iter().copied().fold(plan.counted, TimeRange::hull);
+                let (times, counted) = (self.request.times, [plan.counted]);
+                let parts = edges.iter().copied().chain(counted);
+                stratum_plan::assert_tiled(times, parts.chain(times.without(answered)));
                 let from_rows = self.read_share(Share::Besides(Counter::Summaries, answered));
                 let read_edge = |edge| self.read_edge(aggregation, &plan, edge);
                 let mut all = Vec::from_iter(edges.into_iter().map(read_edge));

@@ -32,7 +32,7 @@ pub use self::{
 };
 use crate::{
     Comparison, Condition, Literal, Measure, Output, Pattern, Postings, Predicate, Scalar,
-    ScanRequest,
+    ScanRequest, assert_tiled,
 };
 
 /// Each is a look-up or two in every object. Further tests are left to shapes.
@@ -131,16 +131,17 @@ impl SummaryPlan {
     /// As a range moves on, its first hour changes, and late rows change its last two. So those are cut
     /// off from the hours between them, whose counts then stay cached.
     pub fn tiles(&self, day: TimeRange) -> Vec<Tile> {
-        debug_assert_eq!(day, TimeRange::window(day.min, DAY));
+        assert_eq!(day, TimeRange::window(day.min, DAY));
         let before_last_hour = TimeRange::until(self.counted.max.saturating_sub(HOUR));
         let middle = (self.counted.intersection(before_last_hour)).whole_windows(HOUR);
         let [first, last] = self.counted.without(middle);
         let cut = |times: TimeRange| Tile::cut(times.intersection(day), self.coarsest);
-        [first, middle, last]
-            .into_iter()
-            .flat_map(cut)
-            .rev()
-            .collect()
+        let tiles = Vec::from_iter([first, middle, last].into_iter().flat_map(cut).rev());
+        assert_tiled(
+            self.counted.intersection(day),
+            tiles.iter().map(|it| it.times),
+        );
+        tiles
     }
 
     /// Whether the counts of terms are worth a round trip. Without them, a request that names no
