@@ -135,6 +135,7 @@ These eight, in order, explain why Stratum has its shape.
 |---|---|
 | [search-language.md](search-language.md), [web-ui.md](web-ui.md) | what people type and see |
 | [members.md](members.md), [two-readings.md](two-readings.md) | members of lists and maps without losing the shortcuts; when only the rows can tell what a search means |
+| [invariants-of-queries.md](invariants-of-queries.md) | each row counted once, and no query without a principal, as an assertion and a type |
 | [habits-in-searches.md](habits-in-searches.md), [spans-without-an-end.md](spans-without-an-end.md) | LogQL, ids, numbers and times as people type them; a duration that is unknown |
 | [web-ui-times.md](web-ui-times.md) | why only a range that ends now is rounded, and what a link carries |
 | [web-ui-in-an-incident.md](web-ui-in-an-incident.md) | what a request and a process are, merging two editors' drafts, and which columns a chart draws |

@@ -58,7 +58,7 @@ impl AppState {
     }
 
     /// For a node that has reached its bucket. It has `queries` if it has that role.
-    pub fn open(&self, parts: Parts, queries: Option<Queries>) {
+    pub fn open(&self, parts: Parts, queries: Option<Queries<stratum_query::NodeEngine>>) {
         if let Some(queries) = queries {
             self.set_queries(queries);
         }

@@ -12,7 +12,7 @@ use serde_json::{Value as Json, json};
 use stratum_catalog::Catalog;
 use stratum_http::{Parts, access::Gate};
 use stratum_ingest::Ingester;
-use stratum_query::Engine;
+use stratum_query::NodeEngine;
 use stratum_query_http::Queries;
 use stratum_store::Store;
 use tower::ServiceExt;
@@ -95,7 +95,7 @@ pub fn governed_node(
         workers,
         slow_query: Duration::MAX,
     };
-    let engine = Engine::new(catalog.clone(), store.clone(), query);
+    let engine = NodeEngine::start(catalog.clone(), store.clone(), query);
     node.open(
         Parts {
             library: stratum_saved::Library::new(Store::in_memory().raw()).into(),

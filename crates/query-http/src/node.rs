@@ -13,7 +13,7 @@ use http::StatusCode;
 use stratum_http::{Node, access::Principal, failure::Failure, lacks_role};
 use stratum_memory::Meter;
 use stratum_model::Tenant;
-use stratum_query::{Engine, FairPool, QueryError, TIMEOUT_DEFAULT};
+use stratum_query::{Engine, FairPool, NodeEngine, QueryError, TIMEOUT_DEFAULT};
 use tokio::{runtime::Handle, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
@@ -46,7 +46,7 @@ pub fn time_spent() -> Duration {
 pub struct QueryNode {
     node: Node,
     /// Never set on a node without the query role.
-    queries: Arc<OnceLock<Queries>>,
+    queries: Arc<OnceLock<Queries<NodeEngine>>>,
     /// For the bodies of queries while there is nothing to answer them.
     unanswerable: Arc<FairPool>,
 }
@@ -59,10 +59,10 @@ impl Deref for QueryNode {
     }
 }
 
-/// What the query role adds to a node.
+/// What the query role adds to a node. The node's own copy has a [`NodeEngine`], which cannot query.
 #[derive(Clone)]
-pub struct Queries {
-    pub engine: Engine,
+pub struct Queries<E = Engine> {
+    pub engine: E,
     /// Of the principal for whom this copy was made.
     pub tenant: Tenant,
     pub replies: ReplyBudget,
@@ -76,10 +76,10 @@ pub struct Queries {
     runtime: Handle,
 }
 
-impl Queries {
+impl Queries<NodeEngine> {
     /// Queries run on `runtime`, where they cannot delay an ack or a lease. Their replies, until
     /// they are sent, share `reply_bytes`, and their bodies half as much.
-    pub fn new(engine: Engine, runtime: Handle, reply_bytes: usize) -> Self {
+    pub fn new(engine: NodeEngine, runtime: Handle, reply_bytes: usize) -> Self {
         Self {
             reruns: Reruns::new(engine.clone()).into(),
             kept_searches: tokio::sync::Semaphore::new(KEPT_SEARCHES_MAX).into(),
@@ -99,6 +99,22 @@ impl Queries {
             ..self
         }
     }
+
+    /// A copy that can query, and sees only what the principal may.
+    fn for_principal(&self, principal: &Principal) -> Queries {
+        let (own, row_filter) = (self.clone(), principal.services.row_filter());
+        Queries {
+            engine: own.engine.for_request(principal.person.clone(), row_filter),
+            tenant: principal.tenant.clone(),
+            replies: own.replies,
+            large_streams: own.large_streams,
+            bodies: own.bodies,
+            reruns: own.reruns,
+            kept_searches: own.kept_searches,
+            samples_dependencies: own.samples_dependencies,
+            runtime: own.runtime,
+        }
+    }
 }
 
 impl QueryNode {
@@ -111,11 +127,11 @@ impl QueryNode {
     }
 
     /// Call it before [`Node::open`], so that an open node never seems to lack the role.
-    pub fn set_queries(&self, queries: Queries) {
+    pub fn set_queries(&self, queries: Queries<NodeEngine>) {
         self.queries.get_or_init(|| queries);
     }
 
-    pub fn own_queries(&self) -> Option<&Queries> {
+    pub fn own_queries(&self) -> Option<&Queries<NodeEngine>> {
         self.queries.get()
     }
 
@@ -190,13 +206,7 @@ impl QueryNode {
         let queries = self.own_queries().ok_or_else(|| lacks_role("query"))?;
         let owner = principal.owner();
         let attempt = move |meter: Meter| {
-            let mut for_person = Queries {
-                engine: queries
-                    .engine
-                    .for_request(principal.person.clone(), principal.services.row_filter()),
-                tenant: principal.tenant.clone(),
-                ..queries.clone()
-            };
+            let mut for_person = queries.for_principal(principal);
             for_person.replies.deadline = Some(deadline);
             for_person.replies.owner = principal.owner();
             // Aborting the task would not reach work that never yields, or that has a thread of its own.

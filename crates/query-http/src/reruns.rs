@@ -20,7 +20,7 @@ use std::{sync::Arc, time::Duration};
 
 use stratum_http::failure::Failure;
 use stratum_memory::{Meter, Stopped};
-use stratum_query::{Engine, FairPool, FairSemaphore, Owner, QueryError};
+use stratum_query::{FairPool, FairSemaphore, NodeEngine, Owner, QueryError};
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep, timeout},
@@ -36,7 +36,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 
 /// One node's queue.
 pub struct Reruns {
-    engine: Engine,
+    engine: NodeEngine,
     waiting: Arc<FairPool>,
     turns: Arc<FairSemaphore>,
     claim_bytes_max: usize,
@@ -44,7 +44,7 @@ pub struct Reruns {
 }
 
 impl Reruns {
-    pub fn new(engine: Engine) -> Self {
+    pub fn new(engine: NodeEngine) -> Self {
         let claim_bytes_max = engine
             .meter()
             .assured_bytes()

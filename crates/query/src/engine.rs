@@ -104,12 +104,23 @@ pub struct Answer<T> {
     pub stats: Stats,
 }
 
-/// Answers queries. Clones share everything but the request that they answer.
+/// Answers the queries of one request. Only [`NodeEngine::for_request`] makes one, so no query can
+/// lack the row filter of whoever asked. Clones share everything.
 #[derive(Clone)]
-pub struct Engine(Arc<Inner>, Asker);
+pub struct Engine<A = Asker>(Arc<Inner>, A);
 
+/// What a node holds between requests. It has the caches and the peers, and cannot query.
+///
+/// ```compile_fail,E0599
+/// fn count(engine: &stratum_query::NodeEngine, tenant: &stratum_model::Tenant) {
+///     engine.services(tenant);
+/// }
+/// ```
+pub type NodeEngine = Engine<()>;
+
+/// Who asks, and what the queries of their request share.
 #[derive(Clone, Default)]
-struct Asker {
+pub struct Asker {
     person: Arc<str>,
     row_filter: Option<Arc<Predicate>>,
     /// For all the queries of one request. Without it each has its own.
@@ -205,9 +216,9 @@ async fn empty_caches_when_full(resources: Arc<Resources>) {
     }
 }
 
-impl Engine {
+impl NodeEngine {
     /// It opens new files ahead of queries, in a task on the current runtime.
-    pub fn new(catalog: Catalog, store: Store, config: Config) -> Self {
+    pub fn start(catalog: Catalog, store: Store, config: Config) -> Self {
         // Batches in passing, and answers being written, are bounded only by the governor.
         let Budgets {
             pool_bytes,
@@ -298,13 +309,13 @@ impl Engine {
                 admitted: FairPool::new(QUERIES_MAX),
                 running: FairSemaphore::new((pool_bytes / BYTES_PER_RUNNING_QUERY).max(8)),
             }),
-            Asker::default(),
+            (),
         )
     }
 
     /// The same engine, for one request. Its queries take their turns as this person's, and share one
     /// budget for their patterns. They see only the rows that pass `row_filter`, in either table.
-    pub fn for_request(&self, person: Arc<str>, row_filter: Option<Predicate>) -> Self {
+    pub fn for_request(&self, person: Arc<str>, row_filter: Option<Predicate>) -> Engine {
         let asker = Asker {
             person,
             row_filter: row_filter.map(Arc::new),
@@ -314,9 +325,11 @@ impl Engine {
             log: Some(RequestLog::begin()),
             run: None,
         };
-        Self(self.0.clone(), asker)
+        Engine(self.0.clone(), asker)
     }
+}
 
+impl<A: Clone + Send + Sync + 'static> Engine<A> {
     /// For a new request to run under. All its queries are then charged to it, and stopped with it.
     pub fn meter(&self) -> Meter {
         self.0.resources.scheduler.meter()
@@ -392,6 +405,22 @@ impl Engine {
     /// The address of the other query node that is the home of `key`, unless that is this node or has just failed.
     pub fn home_of(&self, key: &[u8]) -> Option<Arc<str>> {
         self.0.peers.home_of(key)
+    }
+}
+
+impl Engine {
+    /// One that sees every row, and whose queries share nothing.
+    #[cfg(test)]
+    pub(crate) fn new(catalog: Catalog, store: Store, config: Config) -> Self {
+        Self(
+            NodeEngine::start(catalog, store, config).0,
+            Asker::default(),
+        )
+    }
+
+    #[cfg(test)]
+    pub(crate) fn node(&self) -> NodeEngine {
+        Engine(self.0.clone(), ())
     }
 
     /// The request's whole answer. Dropping the future stops the work.

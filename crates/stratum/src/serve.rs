@@ -20,7 +20,7 @@ use stratum_http::{
 use stratum_ingest::Ingester;
 use stratum_inputs::{otlp, syslog::Syslog};
 use stratum_memory::Governor;
-use stratum_query::{Engine, TierConfig};
+use stratum_query::{NodeEngine, TierConfig};
 use stratum_query_http::Queries;
 use stratum_store::{CacheConfig, Store, StoreError, folder_owner::close_to_others};
 use tokio::{
@@ -496,7 +496,7 @@ impl Server {
         catalog: &Catalog,
         store: &Store,
         shares: Shares,
-    ) -> anyhow::Result<Engine> {
+    ) -> anyhow::Result<NodeEngine> {
         let dir = self.scratch_dir.clone();
         // Partial results are small and save far more than their bytes, but a quarter is enough for
         // them.
@@ -556,7 +556,7 @@ impl Server {
             }),
         };
         let _runtime = self.background.queries.enter();
-        Ok(Engine::new(catalog.clone(), store, config))
+        Ok(NodeEngine::start(catalog.clone(), store, config))
     }
 }
 
@@ -574,7 +574,7 @@ async fn check_store(store: &Store, flags: &Flags) -> Result<(), StoreError> {
 }
 
 /// While no leader answers, the last list stands.
-async fn follow_query_nodes(catalog: Catalog, own: String, engine: Engine) {
+async fn follow_query_nodes(catalog: Catalog, own: String, engine: NodeEngine) {
     catalog.ready().await;
     loop {
         if let Ok(nodes) = catalog.nodes().await {

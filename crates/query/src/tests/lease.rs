@@ -37,7 +37,7 @@ async fn the_lease_adds_no_round_trip_to_a_footer_and_a_column() {
 async fn a_stale_look_up_that_finds_nothing_waits_for_the_leader() {
     let (bucket, fixture) = with_one_file().await;
     let (tenant, ids) = (Tenant::default(), [TraceId([7; 16])]);
-    let engine = fixture.engine.for_request("someone".into(), None);
+    let engine = fixture.engine.node().for_request("someone".into(), None);
     bucket.fail_under(Some(("cluster", Fault::Hang)));
     assert!(fixture.sql(SQL).await.unwrap().stale);
     let mend = async {

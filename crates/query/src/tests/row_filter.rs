@@ -17,7 +17,10 @@ async fn no_answer_tells_of_a_row_that_is_filtered_out() {
         fixture.flush(signal, 5000, start..start + 60, 200).await;
     }
     let with_an_r = Predicate::Matches(Fixed::Service.into(), Pattern::Like("%r%".to_owned()));
-    let limited = fixture.engine.for_request("".into(), Some(with_an_r));
+    let limited = fixture
+        .engine
+        .node()
+        .for_request("".into(), Some(with_an_r));
     let unlimited = std::mem::replace(&mut fixture.engine, limited);
     let stored = fixture.records.len();
     fixture.records.retain(|record| {
