@@ -57,3 +57,8 @@ The excerpt kept the start of the waterfall. It now takes spans by priority unti
 ## "Find the cause" from an alert's link (VB3)
 
 The page chose the highest run of errors on its histogram, 7 s within an incident that filled the chart. The server then compared those with a baseline that had the rest of the incident. It already finds the stretch in any range that contains one, so the cure is for the page to send the whole range. Having the server widen a selection that names nobody would be one more guess.
+
+## Two leads
+
+- `fields attributes | sort attributes` sorted by a field of that name, which no row had. `sort` now goes by what `fields` shows.
+- The sweep of random statements had twice died of a segmentation fault on seed 31907. It did so again against release 0.3, with Python's fault handler on. The fault is within DuckDB's `execute`, which works out the reference in the script's own process, and all three nodes lived on.

@@ -159,7 +159,10 @@ pub async fn run(mut args: Args) -> Result<()> {
         return follow(&client, &args, tail).await;
     }
     if count == 0 && !has_trace {
-        let advice = if args.scope.since.is_none() && last.trace_id.is_none() {
+        let search =
+            stratum_search::Search::compile(stratum_model::Signal::Logs, &args.scope.query);
+        let has_own_times = search.is_ok_and(|it| it.own_times().is_some());
+        let advice = if args.scope.since.is_none() && !has_own_times {
             " within an hour; try --since 1d"
         } else {
             ""

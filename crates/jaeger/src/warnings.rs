@@ -56,7 +56,8 @@ pub fn warning(span: &Span, kin: Kin) -> Option<String> {
 /// there, else so that it starts no sooner.
 fn skew(child: &Span, parent: &Span) -> i128 {
     let offset = i128::from(child.start) - i128::from(parent.start);
-    match i128::from(parent.duration_ns) - i128::from(child.duration_ns) {
+    let length = |it: &Span| i128::from(Span::known_duration(it.duration_ns).unwrap_or(0));
+    match length(parent) - length(child) {
         ..0 => (-offset).max(0),
         slack if (0..=slack).contains(&offset) => 0,
         slack => slack / 2 - offset,

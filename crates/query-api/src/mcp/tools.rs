@@ -60,7 +60,7 @@ struct Search {
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct Trace {
-    /// 32 hex digits.
+    /// Up to 32 hex digits.
     trace_id: String,
 }
 
@@ -124,7 +124,8 @@ impl Tools {
     /// A trace's spans, each after its parent. For its logs or its spans' attributes, `search` for the id.
     #[tool(annotations(read_only_hint = true))]
     async fn trace(&self, Parameters(it): Parameters<Trace>, gone: CancellationToken) -> Told {
-        let id = TraceId::from_hex(&it.trace_id).ok_or("a trace id is 32 hex digits")?;
+        let id = TraceId::from_hex(&format!("{:0>32}", it.trace_id));
+        let id = id.ok_or("a trace id is up to 32 hex digits")?;
         let tree = self.node.query(&self.principal, async move |queries| {
             let found = queries.engine.traces(&queries.tenant, &[id]).await?;
             queries.replies.write(&trace_tree::of(&found))

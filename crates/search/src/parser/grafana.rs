@@ -22,10 +22,11 @@ fn at_start(forms: &[&str]) -> Regex {
     Regex::new(&format!("(?s)^({})", forms.replace("STRING", STRING))).expect("it is valid")
 }
 
-/// A stream selector, a line filter, or a matcher that has lost its braces.
+/// The start of a stream selector or of a range function, a line filter, or a matcher that has lost its braces.
 static LOGQL_TERM: LazyLock<Regex> = LazyLock::new(|| {
     at_start(&[
-        r"\{\s*(NAME\s*(=|!=|=~|!~)\s*STRING\s*,?\s*)+\}",
+        r"\{\s*(NAME\s*(!?=\s*STRING\s*[,}$]|[=!]~)|\$(\w+|\{[\w:]+\})\s*[,}])",
+        r"(\w+_over_time|(bytes_)?rate)\s*\(\s*\{",
         r"(\|[=~>]|!~)\s*STRING",
         r"NAME\s*[=!]~\s*STRING",
     ])
@@ -83,6 +84,9 @@ mod tests {
             r#"{app=~"a|b", env!="dev"} |= "x" | json | stats count()"#,
             "{ app = `cart` }",
             r#"100 * (sum by (pod) (rate({$label="${value}"}[5m])))"#,
+            r#"{app="cart" $more}"#,
+            "{${selector}} | logfmt",
+            "sum(count_over_time({app=$app}[1m]))",
             r#"service:cart |= "timeout""#,
             r#"!~ "health""#,
             r#"level=~"error|warn""#,

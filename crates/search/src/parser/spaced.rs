@@ -9,6 +9,7 @@ use crate::{
     mistake::Result,
     quantity,
     syntax::{Comparison, Form, Query, Term},
+    time::parse_date,
 };
 
 pub(super) const OPERATORS: [(&str, Comparison); 7] = [
@@ -90,6 +91,7 @@ impl Parser<'_> {
         let word = Parser { ..*self }.take_while(|it| !ends_word(it) && it != '|');
         quantity::number(&word).is_some()
             || quantity::duration(&word).is_some()
+            || name.ends_with("time") && parse_date(&word).is_some()
             || name == "level" && starts_value(first)
     }
 }

@@ -173,6 +173,7 @@ async fn a_search_that_names_a_time_or_a_trace_is_not_cut_to_the_last_hour() {
     for (filter, expected) in [
         ("declined".to_owned(), 1),
         (format!("time>{early}"), 3),
+        (format!("time >= {early}"), 3),
         (format!("time<{late}"), 2),
         (format!("-time<{early}"), 3),
         (format!("| where time>{early} time<{late}"), 1),
@@ -200,7 +201,7 @@ async fn rows_are_sorted_by_a_map_that_they_show() {
 }
 
 async fn mcp_trace(bed: &Bed, trace: u128) -> Value {
-    let params = json!({ "name": "trace", "arguments": { "trace_id": trace_id(trace) } });
+    let params = json!({ "name": "trace", "arguments": { "trace_id": format!("{trace:x}") } });
     let call = json!({ "jsonrpc": "2.0", "id": 1, "method": "tools/call", "params": params });
     let reply = bed.client(0).post("/mcp").json(&call).send().await.unwrap();
     let reply: Value = reply.json().await.unwrap();
@@ -233,6 +234,12 @@ async fn a_span_without_an_end_has_no_duration() {
     let calls = bed.client(0).get("/api/dependencies?details=true");
     let calls: Value = calls.send().await.unwrap().json().await.unwrap();
     assert_eq!(calls["data"][0]["meanDurationNanos"], 2000.0);
+    let trace = bed.client(0).get(&format!("/api/traces/{}", trace_id(1)));
+    let trace = trace.send().await.unwrap().text().await.unwrap();
+    assert!(
+        trace.contains("charge") && !trace.contains("skew"),
+        "{trace}"
+    );
     let tree = mcp_trace(&bed, 1).await;
     let spans = tree["spans"].as_array().unwrap().iter();
     assert_eq!(spans.filter(|it| it["duration_ms"].is_null()).count(), 2);
