@@ -24,7 +24,9 @@ A line keeps `200.0`, and OTLP's float is stored as `200`. Equality compared tex
 | Normalise as records are stored | It mends no stored row, and changes what was sent |
 | **Two texts after a colon, numbers after a spaced `=`** | Chosen. `200` and `200.0` are what languages print by default, and each is a term. The manual already said that `code = 200` compares, as `code >= 200` does |
 
-So `code:200` misses `200.00`. If it then finds nothing, a hint offers `code = 200`.
+Such a test now takes four terms of a summary and not two, so a plan may have 16 terms and not 8. What that costs was not timed.
+
+`code:200` still misses `200.00`. If it then finds nothing, a hint offers `code = 200`.
 
 ## Ids (VA5, VA7)
 

@@ -35,8 +35,9 @@ use crate::{
     ScanRequest, assert_tiled,
 };
 
-/// Each is a look-up or two in every object. Further tests are left to shapes.
-const TERMS_MAX: usize = 8;
+/// Each is a look-up or two in every object. Further tests are left to shapes. A search's `code:500` takes four:
+/// two spellings in two maps.
+const TERMS_MAX: usize = 16;
 /// Each reads every template.
 const REGEXES_MAX: usize = 8;
 
