@@ -120,6 +120,8 @@ struct Entry<'a> {
     cover: Option<(Receipt, Fate)>,
     /// The receipt that tells how it is stored, if it is left out.
     copy: Option<Receipt>,
+    /// For a log that is stamped on arrival, the stored tie that counts the most copies of it.
+    tie: Option<(Receipt, Fate)>,
 }
 
 impl<'a> Pass<'a, '_> {
@@ -145,9 +147,18 @@ impl<'a> Pass<'a, '_> {
                 self.block(block.clone(), &mut entries, &mut seen_blocks);
             }
             let rows = group[0].start..group[group.len() - 1].end;
+            self.repeated_arrivals(rows.clone(), &mut entries);
+            let keeps_arrivals = rows
+                .clone()
+                .all(|at| !request.is_arrival(at) || self.fates[at] == Fate::Kept);
             for (at, entry) in rows.clone().zip(&entries[rows]) {
-                self.view
-                    .add_row(request, (at, self.fates[at]), entry.parts, entry.copy);
+                self.view.add_row(
+                    request,
+                    (at, self.fates[at]),
+                    entry.parts,
+                    entry.copy,
+                    keeps_arrivals,
+                );
             }
         }
     }
@@ -302,6 +313,7 @@ impl<'a> Pass<'a, '_> {
                 Shape::Tie {
                     has_identity,
                     is_certain,
+                    ..
                 } if has_identity || run != Fate::Kept => {
                     Fate::of_match(is_certain || has_key).max(run)
                 }
@@ -317,7 +329,9 @@ impl<'a> Pass<'a, '_> {
                     .insert((hash, it.0.notes.stored_as.time, group))
             })
         };
-        let own = own.sorted_by_key(|it| it.2).find(&mut is_unspent);
+        let own = own.sorted_by_key(|it| it.2).collect_vec();
+        entry.tie = (own.iter().map(|it| (it.0, it.1))).max_by_key(|it| it.0.notes.equal_rows);
+        let own = own.into_iter().find(&mut is_unspent);
         let shared = entry
             .cover
             .map(|(receipt, fate)| (receipt.of_any_row(), fate));
@@ -332,6 +346,31 @@ impl<'a> Pass<'a, '_> {
                 self.store_again(at, entry.copy)
             }
             StoredCopy::Dropped | StoredCopy::Unknown => Fate::Dropped,
+        }
+    }
+
+    /// The rest of rule 3, for one group. The ties of two equal logs may lead to one stored time, as in the piece `s x s`
+    /// of `s x s x`. No row can be found to count them, so a tie tells how many copies were stored together.
+    fn repeated_arrivals(&mut self, rows: Range<usize>, entries: &mut [Entry]) {
+        let request = self.request;
+        let tied = rows
+            .filter(|&at| request.is_arrival(at) && entries[at].parts.iter().any(|it| it.is_tie()));
+        let (kept, left_out): (Vec<_>, Vec<_>) = tied.partition(|&at| self.fates[at] == Fate::Kept);
+        let mut left_out = left_out
+            .into_iter()
+            .counts_by(|at| request.record_hashes[at]);
+        for at in kept {
+            let count = left_out.entry(request.record_hashes[at]).or_default();
+            if let Some((receipt, fate)) = entries[at]
+                .tie
+                .filter(|it| *count < it.0.notes.equal_rows as usize)
+            {
+                (*count, entries[at].copy) = (*count + 1, Some(receipt));
+                self.fates[at] = match self.view.copy(request, at, receipt) {
+                    StoredCopy::Live => fate,
+                    StoredCopy::Dropped | StoredCopy::Unknown => Fate::Dropped,
+                };
+            }
         }
     }
 

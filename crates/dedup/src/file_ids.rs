@@ -87,7 +87,7 @@ struct RequestIds {
     stored_as: Option<StoredAsColumns>,
     /// The ids that its commit adds and that stand for no row by themselves: ties, and pairs with rejected logs.
     further: Ids,
-    /// Each tie's row and id, and twice its `has_identity` plus its `is_certain`.
+    /// Each tie's row and id, and its `copies` above the two bits of `has_identity` and `is_certain`.
     ties: Vec<(u32, Id, u32)>,
 }
 message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details, 7 accepted, 8 legacy_ids, 9 ranks, 10 scattered_pairs, 11 twins, 12 surplus, 13 former_ids, 14 former_ranks, 15 has_key, 16 stored_as, 17 further, 18 ties });

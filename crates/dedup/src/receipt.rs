@@ -32,6 +32,7 @@ pub struct Notes {
     /// Counts the changes of the receipt. A commit must raise it by one (compare and swap).
     pub revision: u32,
     /// Of a request: how many rows were left out on weak evidence. Its retries are told of them too.
+    /// Of a tie: how many copies of its log were stored together, if several were.
     pub equal_rows: u32,
     /// The records of these times are stored too.
     pub earlier: TimeRange,

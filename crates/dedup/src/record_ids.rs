@@ -148,6 +148,8 @@ pub enum Shape {
         has_identity: bool,
         /// Whether that record has a name.
         is_certain: bool,
+        /// How often its block has this log.
+        copies: u32,
     },
     /// A log with a uid and a time that has been stored again. Its name has no receipt to revise.
     Mark,
@@ -314,7 +316,18 @@ impl Identity {
             }),
             false => it.with_holes(self.has_holes && part.is_block()),
         };
-        (id, receipt.map(complete))
+        let mut receipt = receipt.map(complete);
+        if let (
+            Some(receipt),
+            Shape::Tie {
+                copies: copies @ 2..,
+                ..
+            },
+        ) = (&mut receipt, part.shape)
+        {
+            receipt.notes.equal_rows = copies;
+        }
+        (id, receipt)
     }
 
     /// Tries of one request have the same rows only if this is the same.

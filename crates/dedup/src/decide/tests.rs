@@ -425,7 +425,8 @@ impl Store {
             .any(|it| it.identity.needs_floors(&known, &self.floors));
         let floors = if needs_floors { &self.floors[..] } else { &[] };
         let mut findings = vec![Findings::default(); tries.len()];
-        for _ in 0..5 {
+        // Old rows, all rows, tombstones at stored times, and gaps after each of those.
+        for _ in 0..8 {
             let requests = izip!(&tries, &findings).map(|it| (&it.0.identity, it.1));
             match Selection::of(&requests.collect_vec(), &known, floors) {
                 Ok(selection) => {

@@ -140,12 +140,14 @@ impl<'a> View<'a> {
     }
 
     /// Adds the `parts` that begin with a row. If that is left out, its new ids pass on the receipt of its `copy`.
+    /// Its ties count the equal logs beside it only if its group `keeps_arrivals`, all of them.
     pub(super) fn add_row(
         &mut self,
         request: &Identity,
         (at, fate): (usize, Fate),
         parts: &[&Part],
         copy: Option<Receipt>,
+        keeps_arrivals: bool,
     ) {
         let is_kept = fate == Fate::Kept;
         if let Some(&hash) = request.record_hashes.get(at).filter(|_| is_kept) {
@@ -177,6 +179,7 @@ impl<'a> View<'a> {
                         Receipt::passed_on,
                     )
                 }),
+                None if part.is_tie() && !keeps_arrivals => own.map(Receipt::passed_on),
                 None => own,
             };
             self.added

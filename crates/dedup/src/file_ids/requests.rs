@@ -19,6 +19,7 @@ pub(super) fn tie_of(part: &Part) -> Option<(u32, Id, u32)> {
     let Shape::Tie {
         has_identity,
         is_certain,
+        copies,
     } = part.shape
     else {
         return None;
@@ -26,7 +27,7 @@ pub(super) fn tie_of(part: &Part) -> Option<(u32, Id, u32)> {
     Some((
         part.rows.start,
         part.id,
-        2 * u32::from(has_identity) + u32::from(is_certain),
+        4 * copies + 2 * u32::from(has_identity) + u32::from(is_certain),
     ))
 }
 
@@ -85,6 +86,7 @@ impl RequestIds {
                 shape: Shape::Tie {
                     has_identity: flags & 2 != 0,
                     is_certain: flags & 1 != 0,
+                    copies: flags / 4,
                 },
                 rows: row..row + 1,
                 is_short_lived: false,

@@ -5,7 +5,7 @@
 //! were sent, so it does not matter whether the anchor is rejected.
 
 use ahash::AHashMap;
-use itertools::Either;
+use itertools::{Either, Itertools};
 
 use super::{Block, IdentityBuilder, PARTS_MAX, Part, Shape, id};
 use crate::{IdKind, digest::Tag, evidence::has_identity};
@@ -31,6 +31,8 @@ impl IdentityBuilder {
             block.row_numbers(self.identity.rows.len() as u32),
             Vec::new(),
         );
+        let accepted = (0..rows.len()).filter(|&at| is_arrival(at) && records[at].is_accepted);
+        let copies = accepted.counts_by(|at| records[at].hash);
         let sides = [
             Either::Left(0..rows.len()),
             Either::Right((0..rows.len()).rev()),
@@ -54,6 +56,7 @@ impl IdentityBuilder {
                     shape: Shape::Tie {
                         has_identity: has_identity(&rows[anchor..=anchor]),
                         is_certain: rows[anchor].names_itself,
+                        copies: copies[&{ records[at].hash }] as u32,
                     },
                     rows: numbers[at]..numbers[at] + 1,
                     is_short_lived: false,

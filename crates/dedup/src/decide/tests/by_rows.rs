@@ -241,6 +241,7 @@ fn a_repeated_log_without_a_time_is_kept_unless_ids_have_counted_it() {
 
 #[test]
 fn a_cut_retry_doubles_no_repeated_log_that_has_no_time() {
+    Store::with("a@1 e@0 a@1 e@0").check("e@0 a@1 e@0", "---3");
     Store::with("e@0 a@1 e@0 b@2 c@3").check("e@0 a@1 e@0 b@2", "----4");
     let store = Store::with("e@0 a@1 e@0 b@2 e@0 c@3 e@0 d@4");
     store.check("e@0 b@2 e@0 c@3 e@0", "-----5");

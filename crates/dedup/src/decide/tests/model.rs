@@ -19,7 +19,9 @@ use super::*;
 use crate::HeldRows;
 
 const SEEDS: u64 = 3000;
-const THREADS: u64 = 4;
+/// Always played too.
+const ONCE_BROKEN: [u64; 5] = [4674, 23_930, 33_006, 72_684, 93_505];
+const THREADS: usize = 8;
 const STEPS: usize = 14;
 
 struct Choices(u64);
@@ -406,10 +408,12 @@ impl History {
 #[test]
 fn no_history_breaks_an_invariant() {
     let seeds = std::env::var("STRATUM_DEDUP_SEEDS").map_or(SEEDS, |it| it.parse().unwrap());
+    let seeds = (0..seeds).chain(ONCE_BROKEN);
     std::thread::scope(|scope| {
         for thread in 0..THREADS {
+            let seeds = seeds.clone().skip(thread).step_by(THREADS);
             scope.spawn(move || {
-                for mut history in (thread..seeds).step_by(THREADS as usize).map(History::new) {
+                for mut history in seeds.map(History::new) {
                     (0..STEPS).for_each(|_| history.step());
                 }
             });
