@@ -110,6 +110,7 @@ impl Worker {
             }
             let selection = self.select(&requests, &known, history).await?;
             if selection.is_empty() {
+                self.note_rejections(&requests, &selection, known.horizon);
                 universe.note("stored request");
                 requests.iter().for_each(|it| self.acknowledge(it));
                 return Ok(false);

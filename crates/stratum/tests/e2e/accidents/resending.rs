@@ -135,7 +135,7 @@ async fn so_they_are_after_the_id_window_whatever_is_recovered_then() {
     settle(&bed).await;
     let count = async |kind| metric(&bed, &format!("stratum_catalog_ids{{kind=\"{kind}\"}}")).await;
     let ids = async || [count("request").await, count("record").await];
-    eventually("only requests and pairs have ids", ids, |it| *it == [2, 99]).await;
+    eventually("only requests and blocks have ids", ids, |it| *it == [2, 0]).await;
     stop(&mut bed).await;
     let store = copy_of(&bed, "").await;
 

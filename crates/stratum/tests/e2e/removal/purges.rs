@@ -65,7 +65,7 @@ async fn a_retry_brings_nothing_back_even_once_its_ids_are_gone() {
 
     let count = async |kind| metric(&bed, &format!("stratum_catalog_ids{{kind=\"{kind}\"}}")).await;
     let ids = async || [count("request").await, count("record").await];
-    eventually("only requests and pairs have ids", ids, |it| *it == [3, 99]).await;
+    eventually("only requests and blocks have ids", ids, |it| *it == [3, 0]).await;
     // Each is cut from its first try, so no id of a whole request knows it.
     for retry in [leaky("pay", time, 60), with_uids(2..7), spans(2..7)] {
         bed.cluster.fleet("ingest").send(&retry).await.unwrap();
