@@ -52,7 +52,7 @@ impl Record {
     }
 
     /// As in `record_ids::tests`. Beside that, a body that begins with a capital is the log's uid, one that begins
-    /// with `line` is the name of a line, and `/` and a level may follow the time.
+    /// with `line` is the name of a line, and `/` and a level may follow the time. `/SHOP` gives it another service.
     fn parse(text: &str) -> Self {
         let (body, rest) = text
             .trim_matches('!')
@@ -75,6 +75,9 @@ impl Record {
         }
         if body == "instance" {
             (record.origin.resource).push(("service.instance.id".into(), "x".into()));
+        }
+        if level == "SHOP" {
+            record.origin.resource[0].1 = "shop".into();
         }
         (record.log.body, record.is_span) = (name, body == "span");
         record.level = ["DEBUG", "INFO"].into_iter().find(|it| *it == level);

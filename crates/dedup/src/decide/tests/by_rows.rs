@@ -336,6 +336,17 @@ fn under_a_key_one_stored_record_cancels_one_of_the_whole_request() {
 }
 
 #[test]
+fn so_does_one_stored_line_where_ids_are_lost() {
+    let store = Store::default().without_ids().then("key:a@1 line1@2");
+    store.check("key:a@1 line1@2 | a@1 line1@2", "--++");
+}
+
+#[test]
+fn a_name_gives_its_identity_to_a_log_beyond_one_without_a_time() {
+    Store::with("a@1000 b@2000 c@0 D@3000").check("b@2000 c@0 D@3000", "---");
+}
+
+#[test]
 fn a_regrouped_request_with_a_key_doubles_no_log_that_two_blocks_share() {
     Store::with("key:a@1 e@0 | b@2 e@0").check("key:a@1 e@0 | b@2 e@0 | x@3", "----+");
     Store::with("key:a@1 e@0").check("key:a@1 e@0 | a@1 e@0", "--++");

@@ -19,8 +19,6 @@ use super::*;
 use crate::HeldRows;
 
 const SEEDS: u64 = 3000;
-/// Always played too.
-const ONCE_BROKEN: [u64; 5] = [4674, 23_930, 33_006, 72_684, 93_505];
 const THREADS: usize = 8;
 const STEPS: usize = 14;
 
@@ -70,6 +68,10 @@ struct History {
 /// Equal logs have the same.
 fn key(record: &Record) -> (String, Nanos) {
     (record.body(), record.log.time)
+}
+
+fn is_named(log: &str) -> bool {
+    log.starts_with('U') || log.starts_with("line")
 }
 
 fn has_name(record: &Record) -> bool {
@@ -145,7 +147,7 @@ impl History {
     fn any_request(&mut self) -> (String, bool) {
         let (choices, mut logs) = (&mut self.choices, self.logs.clone());
         let piece = |choices: &mut Choices| self.logs[choices.range(self.logs.len())].join(" ");
-        let (text, is_piece) = match choices.below(16) {
+        let (text, is_piece) = match choices.below(19) {
             0..3 if !self.sent.is_empty() => return (choices.of(&self.sent), false),
             0..6 => (logs.join(" "), true),
             6..12 => (piece(choices), true),
@@ -154,27 +156,40 @@ impl History {
                 logs.sort_by_cached_key(|_| choices.below(100));
                 (logs.join(" "), false)
             }
-            // A record with a name may come at another level.
-            14 => {
-                let is_named = |it: &&mut String| it.starts_with('U') || it.starts_with("line");
-                (logs.iter_mut().filter(is_named)).for_each(|it| *it = it.replace("DEBUG", "INFO"));
+            // A record with a name may come at another level, and a line under another service.
+            14..17 if logs.iter().any(|it| is_named(it)) => {
+                let of_lines = choices.of(&["INFO", "SHOP"]);
+                for log in logs.iter_mut().filter(|it| is_named(it)) {
+                    let level = if log.starts_with('U') {
+                        "INFO"
+                    } else {
+                        of_lines
+                    };
+                    *log = log.replace("DEBUG", level);
+                }
+                let only_named = choices.chance(60);
+                logs.retain(|it| is_named(it) || !only_named);
                 (logs.join(" "), false)
             }
+            14..17 => (piece(choices), true),
             _ => return (self.replica(), false),
         };
         (format!("{}{text}", self.how), is_piece)
     }
 
-    /// New events, of which every other equals a log of the block.
+    /// New events. Those that equal logs of the block lie alone between others, or in twos if their times are coarse.
     fn replica(&mut self) -> String {
-        let (number, logs) = (self.steps, &self.logs[self.choices.range(self.logs.len())]);
-        let equal = logs
+        let (number, some) = (self.steps, self.choices.range(self.logs.len()));
+        let places = self.choices.of(&[some, 0..self.logs.len()]);
+        let equal = self.logs[places]
             .iter()
-            .filter(|it| it.starts_with('l') && !it.starts_with("line"));
-        let logs = equal.map(|it| {
+            .filter(|it| !is_named(it))
+            .collect_vec();
+        let logs = equal.chunks(if self.is_fine { 1 } else { 2 }).map(|it| {
+            let other = self.choices.below(1 << 30);
             format!(
-                "{it} new{number}x{}@{} ",
-                self.choices.below(1 << 30),
+                "{} new{number}x{other}@{} ",
+                it.iter().join(" "),
                 1001 + number
             )
         });
@@ -408,10 +423,9 @@ impl History {
 #[test]
 fn no_history_breaks_an_invariant() {
     let seeds = std::env::var("STRATUM_DEDUP_SEEDS").map_or(SEEDS, |it| it.parse().unwrap());
-    let seeds = (0..seeds).chain(ONCE_BROKEN);
     std::thread::scope(|scope| {
         for thread in 0..THREADS {
-            let seeds = seeds.clone().skip(thread).step_by(THREADS);
+            let seeds = (0..seeds).skip(thread).step_by(THREADS);
             scope.spawn(move || {
                 for mut history in seeds.map(History::new) {
                     (0..STEPS).for_each(|_| history.step());
