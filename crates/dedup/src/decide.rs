@@ -28,7 +28,7 @@ use itertools::Itertools;
 use self::view::StoredCopy;
 pub(crate) use self::view::View;
 use crate::{
-    Findings, IdKind, Identity, Part, Receipt, Search, Shape,
+    Findings, IdKind, Identity, Part, Receipt, Search, Shape, StoredAs,
     findings::{Depth, Found},
 };
 
@@ -322,12 +322,14 @@ impl<'a> Pass<'a, '_> {
             Some((self.view.get(part.kind, part.id)?.1?, fate, part.is_tie()))
         });
         let (hash, group) = (request.record_hashes.get(at), request.group_of(at) as usize);
-        let mut is_unspent = |it: &(Receipt, _, _)| {
-            let described = hash.filter(|_| it.0.notes.stored_as.class.is_known());
-            described.is_none_or(|&hash| {
-                self.spent_times
-                    .insert((hash, it.0.notes.stored_as.time, group))
-            })
+        // A place was stored with all the others of its block. Under a key, only a whole request shows that of several blocks.
+        let place_stands = !self.is_shared[at] || self.whole.is_some();
+        let mut is_unspent = |&(receipt, _, is_tie): &(Receipt, _, bool)| {
+            let StoredAs { time, class } = receipt.notes.stored_as;
+            let is_new = hash.is_none_or(|&hash| {
+                !class.is_known() || self.spent_times.insert((hash, time, group))
+            });
+            is_new || place_stands && !is_tie
         };
         let own = own.sorted_by_key(|it| it.2).collect_vec();
         entry.tie = (own.iter().map(|it| (it.0, it.1))).max_by_key(|it| it.0.notes.equal_rows);

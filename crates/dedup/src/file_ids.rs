@@ -86,6 +86,7 @@ struct RequestIds {
     /// For the receipt of each of `ids`, counted from the request's newest row.
     stored_as: Option<StoredAsColumns>,
     /// The ids that its commit adds and that stand for no row by themselves: ties, and pairs with rejected logs.
+    /// If it has holes, also the receipts that it found for itself and its blocks, which may cover more than its own.
     further: Ids,
     /// Each tie's row and id, and its `copies` above the two bits of `has_identity` and `is_certain`.
     ties: Vec<(u32, Id, u32)>,
@@ -138,6 +139,18 @@ impl FileIds {
                 let said = item.and_then(|it| it.1).unwrap_or_default();
                 (said.notes.stored_as, receipt.newest_row)
             });
+            let blocks = parts.iter().filter(|it| request.has_holes && it.is_block());
+            let further = Ids::from_fn(|kind| {
+                let added = request
+                    .parts
+                    .iter()
+                    .filter(|it| it.kind == kind && is_further(it));
+                let added = added.filter_map(|it| selection.ids[kind].get(it.id));
+                let found = blocks
+                    .clone()
+                    .filter_map(|it| selection.found[kind].get(it.id));
+                added.chain(found).collect()
+            });
             RequestIds {
                 receipt,
                 rows,
@@ -155,15 +168,7 @@ impl FileIds {
                 former_ids: Parts(Vec::new()),
                 former_ranks: Vec::new(),
                 has_key: request.has_idempotency_key,
-                further: Ids::from_fn(|kind| {
-                    let parts = request
-                        .parts
-                        .iter()
-                        .filter(|it| it.kind == kind && is_further(it));
-                    parts
-                        .filter_map(|it| selection.ids[kind].get(it.id))
-                        .collect()
-                }),
+                further,
                 ties: request.parts.iter().filter_map(requests::tie_of).collect(),
             }
         };
@@ -208,7 +213,9 @@ impl FileIds {
         let mut ids = Ids::from_fn(|wanted| {
             let parts = self.requests.iter().flat_map(|request| {
                 let parts = std::iter::zip(request.strong_ids(), request.stored_as());
-                let parts = parts.filter(move |it| it.0.kind == wanted);
+                let is_own =
+                    move |it: &Part| it.kind == wanted && !request.further[wanted].contains(it.id);
+                let parts = parts.filter(move |it| is_own(it.0));
                 parts.map(move |(part, stored_as)| (request, part, stored_as))
             });
             // The file may have several tries itself. Each widens the receipt, as in its commit.

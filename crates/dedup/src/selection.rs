@@ -7,7 +7,7 @@ use std::sync::Arc;
 use stratum_model::Expiry;
 
 use crate::{
-    Findings, IdKind, IdSet, Identity, Ids, Item, Known, Search, Shape,
+    Findings, IdKind, IdSet, Identity, Ids, Known, Search, Shape,
     decide::{Fate, View, decide},
 };
 
@@ -15,7 +15,7 @@ use crate::{
 #[derive(Debug)]
 pub struct Selection {
     pub ids: Arc<Ids>,
-    /// The stored ids whose receipts say how their rows are stored.
+    /// The stored ids of its requests that have receipts.
     pub found: Ids,
     /// For each request, whether to keep each of its rows. `None` keeps them all.
     pub kept_rows: Vec<Option<Vec<bool>>>,
@@ -132,7 +132,6 @@ impl Selection {
         let kept_rows = fates().map(|fates| Vec::from_iter(fates.map(|it| *it == Fate::Kept)));
         let kept_rows = Vec::from_iter(kept_rows.map(|it| it.contains(&false).then_some(it)));
         let identities = Vec::from_iter(requests.iter().map(|it| it.0));
-        let is_described = |it: &Item| it.1.is_some_and(|it| it.notes.stored_as.is_known());
         let came_before = |it: &&Identity| {
             it.request
                 .is_some_and(|id| known.stored[IdKind::Request].contains(id))
@@ -141,7 +140,9 @@ impl Selection {
         // Retries that store nothing need no commit, even if some of their ids have expired.
         if !(keeps_none(&kept_rows) && identities.iter().all(came_before)) {
             ids = view.into_ids();
-            found[IdKind::Block] = known.stored[IdKind::Block].filtered(is_described);
+            for kind in [IdKind::Request, IdKind::Block] {
+                found[kind].clone_from(&known.stored[kind]);
+            }
         }
         for (request, kept) in
             std::iter::zip(&identities, &kept_rows).filter(|it| came_before(it.0))

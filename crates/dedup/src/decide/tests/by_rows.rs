@@ -342,6 +342,26 @@ fn so_does_one_stored_line_where_ids_are_lost() {
 }
 
 #[test]
+fn an_unchanged_retry_is_known_though_two_of_its_logs_were_left_out_for_one_time() {
+    let again = "key:a@1 e@0 | a@1 e@0 a@1 e@0";
+    let store = Store::with("key:e@0 a@1 e@0 a@1").then("key:e@0 a@1 e@0");
+    store.then(again).check(again, "------");
+}
+
+#[test]
+fn a_recovery_keeps_the_receipt_that_covers_a_block() {
+    let mut store = Store::default();
+    let files = ["a@1001 b@1002 C@0", "a@1001 !b@1002 C@0 | x@1"].map(|it| store.upload(&[it]));
+    store.lasting = files[0].to_ids().merged(&files[1].to_ids());
+    let receipts = store.lasting[IdKind::Block].iter().filter_map(|it| it.1);
+    assert_eq!(
+        receipts.filter(|it| it.notes.has_holes).count(),
+        1,
+        "only that of `x`"
+    );
+}
+
+#[test]
 fn a_name_gives_its_identity_to_a_log_beyond_one_without_a_time() {
     Store::with("a@1000 b@2000 c@0 D@3000").check("b@2000 c@0 D@3000", "---");
 }

@@ -98,7 +98,7 @@ fn a_log_that_only_a_shared_receipt_knows_is_never_stored_again() {
         "key:a@1000 b@0/DEBUG c@0/INFO d@2000",
     ] {
         let (store, told) = (with_only_shared_receipts(request), |it| {
-            request.starts_with('a').then_some(it).unwrap_or("")
+            if request.starts_with('a') { it } else { "" }
         });
         store.check(request, &format!("----{}", told("4")));
         for store in [store.purged(START + 1), store] {

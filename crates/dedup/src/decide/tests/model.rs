@@ -362,7 +362,7 @@ impl History {
             );
             // What has neither a name nor a time cannot be told from a new log, unless it is a retry.
             let is_recognisable = match (has_name(&row.record), row.record.log.time) {
-                (true, _) => !has_twins && !(text.contains('|') && identity.has_idempotency_key),
+                (true, _) => !(has_twins || text.contains('|') && identity.has_idempotency_key),
                 (false, 0) => (is_retry || is_in_first) && !was_dropped,
                 (false, _) => {
                     !identity.has_idempotency_key
