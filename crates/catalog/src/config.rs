@@ -31,13 +31,14 @@ pub struct Config {
     pub holds_files: bool,
     /// Used only if the store has no catalog yet.
     pub new_store: Settings,
-    /// Likewise. Only tests choose a lower one.
+    /// Likewise. Only tests choose a lower one. Once the node has started, it is the manifest's.
     pub new_store_level: Level,
     /// Otherwise a place that holds no store is an error.
     pub may_create_store: bool,
     /// Whether it creates none at a place whose name may be a slip for another store's.
     pub refuses_slips: bool,
-    /// Otherwise it does not lead a store of format 3, since that would shut its release out.
+    /// Otherwise it does not lead a store below [`Level::OLDEST_WRITTEN`], since that would shut
+    /// its release out.
     pub may_raise_format: bool,
     /// Whether to have the leader look for this node's uploads before it adds them. Only tests that
     /// commit invented entries go without.
@@ -52,15 +53,6 @@ pub struct Config {
     /// Counts the files that await compaction, for the status. The leader runs it for nodes that
     /// hold no files.
     pub backlog: Backlog,
-}
-
-impl Config {
-    pub(crate) fn logged_ids_max(&self, level: Level) -> usize {
-        match level >= Level::IDS_IN_FILES {
-            true => self.logged_ids_max,
-            false => usize::MAX,
-        }
-    }
 }
 
 impl Default for Config {

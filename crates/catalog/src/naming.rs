@@ -4,23 +4,20 @@
 //! once a month among 500 busy ingesters, and one file would overwrite another. So they are counted: each of the
 //! leader's heartbeats has a *ticket* of its own, and a node follows its latest ticket with a count of its names.
 //!
-//! Around a takeover, one version is named with the tickets of several leaders. So a name also says whether its ticket
-//! is of the leader that wrote its version, of an earlier one or of a later one. Only two earlier or two later
-//! leaders' tickets can meet, by chance.
+//! Invariant: a version is named only with the tickets of the leader that wrote it. A leader writes a version
+//! before its first heartbeat, and a node names no version of a leader whose heartbeat it has not had.
 
 use parking_lot::Mutex;
+
+use crate::protocol::Heartbeat;
 
 /// So tickets recur after a million heartbeats, and counts after 262,144 names. No version lasts for the
 /// first, and no heartbeat for the second.
 const COUNT_BITS: u32 = 18;
 
-/// Which leader a ticket is of, beside the one that wrote the version in the name.
-#[derive(Clone, Copy)]
-pub enum Issuer {
-    Writer,
-    Earlier,
-    Later,
-}
+/// The two bits between a ticket and a count, if the ticket's leader has written no version yet. Only one of
+/// release 0.3 answers before that.
+const OF_LATER_LEADER: u64 = 2;
 
 /// One process's names.
 #[derive(Default)]
@@ -29,11 +26,12 @@ pub struct Names {
 }
 
 impl Names {
-    /// In the lowest 40 bits. A leader at the base level gives no `ticket`, and chance must then do.
-    pub fn next(&self, ticket: Option<(u64, Issuer)>, random: u64) -> u64 {
+    /// In the lowest 40 bits. A node that reads the catalog without a leader has no ticket, and cannot write.
+    pub fn next(&self, heartbeat: &Heartbeat, random: u64) -> u64 {
         let mut last = self.last_count.lock();
         let count = last.unwrap_or(random >> 32).wrapping_add(1) % (1 << COUNT_BITS);
         *last = Some(count);
-        ticket.map_or(random, |(ticket, issuer)| ticket << 2 | issuer as u64) << COUNT_BITS | count
+        let issuer = u64::from(heartbeat.term != heartbeat.epoch) * OF_LATER_LEADER;
+        (heartbeat.ticket).map_or(random, |ticket| ticket << 2 | issuer) << COUNT_BITS | count
     }
 }

@@ -12,6 +12,7 @@ use stratum_model::{
 use stratum_wire::{message, oneof};
 
 use crate::{
+    error::{CatalogError, Result},
     registrar::{Assignment, Feed, Grant, Inquiry, Poll},
     state::{Cursor, Level, Page, Revision, RuleHistory, Totals},
     strain::{CompactionDebt, ServiceNote, StrainReport},
@@ -219,14 +220,13 @@ pub struct NodeInfo {
     pub is_unhealthy: bool,
     /// Its caches have nothing of the purges that were unlisted by this version. `None` if it has none.
     pub erased_through: Option<Version>,
-    /// Always true. A leader at the base level takes a node without it for one of format 3.
-    pub tags_files: bool,
     /// Whether it can be given shards of the ids.
     pub may_register: bool,
     /// As in a [`Call`].
     pub level_max: u32,
 }
-message!(NodeInfo { 1 address, 2 roles, 3 merge_memory_bytes, 4 may_lead, 5 holds_files, 6 is_unhealthy, 71 erased_through, 130 tags_files, 160 may_register, 180 level_max });
+// Field 130 is retired.
+message!(NodeInfo { 1 address, 2 roles, 3 merge_memory_bytes, 4 may_lead, 5 holds_files, 6 is_unhealthy, 71 erased_through, 160 may_register, 180 level_max });
 
 pub(crate) fn least_merge_memory(nodes: &[NodeInfo]) -> Option<u64> {
     nodes
@@ -279,12 +279,8 @@ pub struct Heartbeat {
     pub date: Nanos,
     /// The lease's running time, or zero. See `running_time`.
     pub running: Duration,
-    /// As in [`Head`](crate::state::Head).
-    pub former_ids_before: Option<Nanos>,
     /// Logs may have been stamped up to this time by a folder's clock that has since been set back.
     pub stamped_until: Nanos,
-    /// Always true. Without it, an ingester at the base level acknowledges retries unchecked.
-    pub names_holders: bool,
     /// How far the number of `version` is ahead of it.
     pub numbers_skipped: u64,
     /// As in the [`Baseline`](crate::provenance::Baseline).
@@ -302,7 +298,7 @@ pub struct Heartbeat {
     /// Whether a purge of any tenant has only to be erased.
     pub is_erasure_due: bool,
 }
-// Fields 8 and 17 are retired.
+// Fields 8, 17, 110 and 130 are retired.
 message!(Heartbeat {
     1 version,
     2 uptime,
@@ -327,10 +323,8 @@ message!(Heartbeat {
     71 disputing,
     72 rules_since,
     90 running,
-    110 former_ids_before,
     111 stamped_until,
     112 still_commits,
-    130 names_holders,
     131 numbers_skipped,
     160 registrars_digest,
     170 times_of_lost_ids,
@@ -344,6 +338,18 @@ message!(Heartbeat {
 });
 
 impl Heartbeat {
+    /// Fails if nodes of a release before 0.3 may be running, beside which this one must not write.
+    pub fn check_level(&self) -> Result<()> {
+        match self.level >= Level::OLDEST_WRITTEN {
+            true => Ok(()),
+            false => Err(CatalogError::Unusable(format!(
+                "an earlier release leads it at feature level {}, beside which this release cannot \
+                 run. Stop all its nodes first, or raise the level with `stratum upgrade` of release 0.3",
+                self.level
+            ))),
+        }
+    }
+
     pub fn number(&self) -> SnapshotNumber {
         SnapshotNumber(self.version.0.saturating_add(self.numbers_skipped))
     }

@@ -493,10 +493,6 @@ impl Flusher {
         let is_degraded = self.pressure.calls_for_degraded_flush(Instant::now());
         metrics::counter!("stratum_ingest_degraded_files_total").increment(is_degraded.into());
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as Nanos;
-        // An earlier release would refuse to merge a file with the columns that this fills, and would
-        // not find its late rows.
-        let level = Level::ARRIVAL_ORDER.max(Level::LATE_ROWS_APART);
-        let began = (self.catalog.level() >= level).then_some(now);
         let job = move || {
             let rows: Vec<_> = requests
                 .into_iter()
@@ -508,7 +504,7 @@ impl Flusher {
                 ..Lineage::default()
             };
             (!rows.is_empty())
-                .then(|| encode_metered(&rows, &lineage, is_degraded, began))
+                .then(|| encode_metered(&rows, &lineage, is_degraded, Some(now)))
                 .transpose()
         };
         let is_express = members.len() * SDK_BATCH_RECORDS <= EXPRESS_RECORDS_MAX

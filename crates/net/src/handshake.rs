@@ -5,9 +5,9 @@
 //! 1. The handshake proves that the other end holds the key that it presents, and notes the key.
 //! 2. [`connect`] or [`accept`] looks it up, before the connection carries anything.
 //!
-//! Release 0.1 accepts only the shared key. So a server presents its own only to a client that offers
-//! an ALPN protocol for it, and a client only to a server that names that as an authority. The protocol's name
-//! ends with a MAC of the client's key under the cluster's secret, so that a stranger causes no look-up.
+//! A process without a directory can check only the shared key. So a server presents its own only to a client
+//! that offers an ALPN protocol for it, and a client only to a server that names that as an authority.
+//! The protocol's name ends with a MAC of the client's key under the cluster's secret, so that a stranger causes no look-up.
 
 use std::{cell::Cell, sync::Arc};
 
@@ -60,7 +60,7 @@ pub(crate) async fn connect<C>(
 ) -> Result<C, BoxError> {
     let (connection, shared) = accept(&keys, handshake).await?;
     match shared {
-        Some(HasSharedKey) if keys.limit_on_readers().is_some() => Err(Unlisted.into()),
+        Some(HasSharedKey) if keys.directory().is_some() => Err(Unlisted.into()),
         _ => Ok(connection),
     }
 }
@@ -85,7 +85,7 @@ pub(crate) async fn accept<C>(
     }
 }
 
-/// Unless it `is_node`, it knows only the shared key, as release 0.1 does.
+/// Unless it `is_node`, it knows only the shared key.
 pub(crate) fn configs(
     keys: &Arc<NodeKeys>,
     is_node: bool,

@@ -8,7 +8,7 @@
 //! | a *node key* | one process, which draws it and keeps it in memory | if the [`Directory`] lists it, that they can write the bucket |
 //!
 //! A node presents its own key once that is published. Whoever presents the shared key is only a
-//! *reader*, unless the store still admits release 0.1, which has no other.
+//! *reader*, as a node is that cannot write the bucket.
 //!
 //! A key is looked up once, and is then known until this process ends.
 
@@ -39,8 +39,6 @@ pub type KeyId = blake3::Hash;
 pub trait Directory: Send + Sync {
     /// False if it cannot tell. It must end by itself.
     fn lists(&self, key: KeyId) -> BoxFuture<'static, bool>;
-    /// Whether the shared key is still enough to be a node.
-    fn trusts_shared_key(&self) -> bool;
     /// Whether a [`Reader`] may call this route.
     fn is_open_to_readers(&self, path: &str) -> bool;
 }
@@ -111,10 +109,8 @@ impl NodeKeys {
         key == id_of(&self.shared)
     }
 
-    /// `None` while the shared key makes a node.
-    pub(crate) fn limit_on_readers(&self) -> Option<&dyn Directory> {
-        let directory = self.directory.get().map(|it| &*it.0);
-        directory.filter(|it| !it.trusts_shared_key())
+    pub(crate) fn directory(&self) -> Option<&dyn Directory> {
+        self.directory.get().map(|it| &*it.0)
     }
 
     /// The look-up outlives its caller, so that calls with short deadlines get through on a slow bucket.

@@ -174,10 +174,9 @@ async fn continue_trace(request: Request, next: Next) -> Response {
     next.run(request).instrument(span).await
 }
 
-/// It judges each request, since a connection may outlast `stratum upgrade`.
 async fn limit_readers(keys: Arc<NodeKeys>, mut request: Request, next: Next) -> Response {
     let shared = request.extensions().get::<HasSharedKey>();
-    let Some(directory) = shared.and_then(|_| keys.limit_on_readers()) else {
+    let Some(directory) = shared.and_then(|_| keys.directory()) else {
         return next.run(request).await;
     };
     request.extensions_mut().insert(Reader);
@@ -191,7 +190,7 @@ async fn limit_readers(keys: Arc<NodeKeys>, mut request: Request, next: Next) ->
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicBool, AtomicUsize};
+    use std::sync::atomic::AtomicUsize;
 
     use axum::{Extension, routing::post};
     use futures::future::{BoxFuture, ready};
@@ -204,17 +203,12 @@ mod tests {
     struct Bucket {
         keys: Mutex<Vec<KeyId>>,
         look_ups: AtomicUsize,
-        admits_old_nodes: AtomicBool,
     }
 
     impl Directory for Arc<Bucket> {
         fn lists(&self, key: KeyId) -> BoxFuture<'static, bool> {
             self.look_ups.fetch_add(1, Relaxed);
             Box::pin(ready(self.keys.lock().contains(&key)))
-        }
-
-        fn trusts_shared_key(&self) -> bool {
-            self.admits_old_nodes.load(Relaxed)
         }
 
         fn is_open_to_readers(&self, path: &str) -> bool {
@@ -277,17 +271,5 @@ mod tests {
             assert_eq!(call(&stranger, &address, "/read").await, "");
         }
         assert_eq!(ours.look_ups.load(Relaxed), 0);
-    }
-
-    #[tokio::test]
-    async fn the_secret_is_enough_until_the_store_is_upgraded() {
-        let bucket = &Arc::<Bucket>::default();
-        let (old, new) = (Peers::new("s"), node(bucket, "s", true));
-        let (at_old, at_new) = (serve(old.clone()).await, serve(new.clone()).await);
-        bucket.admits_old_nodes.store(true, Relaxed);
-        assert_eq!(call(&new, &at_old, "/change").await, "node");
-        assert_eq!(call(&old, &at_new, "/change").await, "node");
-        bucket.admits_old_nodes.store(false, Relaxed);
-        assert_eq!(call(&old, &at_new, "/change").await, "");
     }
 }

@@ -228,7 +228,6 @@ async fn begin(
     refuse_parameters(&uri)?;
     let request: Request = read_json(body).await?;
     node.check_ready()?;
-    node.catalog()?.check_removals_are_allowed()?;
     if !request.dry_run {
         node.catalog()?.check_is_no_backup().await?;
     }

@@ -56,7 +56,7 @@ impl Catalog {
         cancel: CancellationToken,
     ) -> Result<Self> {
         let bucket = Arc::new(StoreBucket::new(store));
-        let (mut manifest, is_new_store) = match ClusterManifest::load(&*bucket, None).await {
+        let (manifest, is_new_store) = match ClusterManifest::load(&*bucket, None).await {
             Err(error) if error == CatalogError::no_store() && config.may_create_store => {
                 if config.refuses_slips {
                     ClusterManifest::check_is_no_slip(&bucket.store).await?;
@@ -68,13 +68,8 @@ impl Catalog {
         };
         // Another release may have created the store, and died before it led.
         config.new_store_level = manifest.level();
-        if !config.may_raise_format && manifest.is_of_older_format() {
+        if !config.may_raise_format && manifest.level() < Level::OLDEST_WRITTEN {
             config.may_lead = false;
-        }
-        // A store that takes no writes can still be read. Its leader tries again.
-        if config.may_lead {
-            let raised = manifest.raise_format(&*bucket, Level::BASE);
-            within(TAKEOVER, "raising the format", raised).await.ok();
         }
         let ClusterManifest {
             secret, settings, ..
@@ -96,7 +91,7 @@ impl Catalog {
         };
         let mut catalog = Self::start_in(context, peers, &cancel);
         catalog.store_id = manifest.id.as_str().into();
-        let directory = system::KeyDirectory::new(&catalog.link, manifest.level());
+        let directory = system::KeyDirectory::new(&catalog.link);
         keys.set_directory(directory.clone());
         let Self { link, stop, .. } = catalog.clone();
         let keep = async move {
@@ -246,7 +241,9 @@ impl Catalog {
     }
 
     fn suffices(&self, contact: &Contact) -> bool {
-        if self.link.holds_files() {
+        if contact.latest.is_some_and(|it| it.heartbeat.check_level().is_err()) {
+            false
+        } else if self.link.holds_files() {
             contact.has_loaded()
         } else {
             contact.latest.is_some()

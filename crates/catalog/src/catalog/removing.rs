@@ -30,20 +30,8 @@ pub struct ExpiredOnArrival {
 }
 
 impl Catalog {
-    /// Fails while a node of an earlier release may run, which would know nothing of either.
-    pub fn check_removals_are_allowed(&self) -> Result<()> {
-        self.latest()?;
-        match self.level() >= Level::REMOVALS {
-            true => Ok(()),
-            false => Err(CatalogError::Invalid(
-                "purges and retention rules need a store that has been upgraded: run `stratum upgrade`".into(),
-            )),
-        }
-    }
-
     /// Begins a purge, whose `tombstones` have been uploaded. Compactors do the rest.
     pub async fn begin_purge(&self, tombstones: &Entry) -> Result<Entry> {
-        self.check_removals_are_allowed()?;
         let entry = tombstones.with_purge_state(match tombstones.rows {
             0 => PurgeState::Removed,
             _ => PurgeState::Running,
@@ -99,12 +87,9 @@ impl Catalog {
             ));
         }
         self.confirmed_retention().await?;
-        let old = old.filter(|_| self.level() >= Level::CONDITIONAL_RULES);
-        let change = match (self.check_removals_are_allowed(), old) {
-            (Ok(()), Some(old)) => Change::ReplaceRetentionPolicy { old, new: policy },
-            (Ok(()), None) => Change::SetRetentionPolicy(policy),
-            (Err(_), _) if policy.rules.is_empty() => Change::SetRetention(policy.default),
-            (Err(error), _) => return Err(error),
+        let change = match old {
+            Some(old) => Change::ReplaceRetentionPolicy { old, new: policy },
+            None => Change::SetRetentionPolicy(policy),
         };
         let is_changed = self.change_setting(change).await?;
         // So that this node takes older records at once. The others follow within a heartbeat.

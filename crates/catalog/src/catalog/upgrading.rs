@@ -39,9 +39,7 @@ impl Catalog {
             self.check_all_nodes_are_new().await?;
             self.check_none_is_overlooked().await?;
         }
-        let bucket = &*self.link.context.bucket;
-        let (mut manifest, _) = ClusterManifest::load(bucket, None).await?;
-        manifest.raise_format(bucket, Level::NEWEST).await?;
+        ClusterManifest::raise_format_in(&*self.link.context.bucket, Level::NEWEST).await?;
         if before < Level::NEWEST {
             self.change_setting(Change::RaiseLevel(Level::NEWEST))
                 .await?;
@@ -74,8 +72,8 @@ impl Catalog {
         let is_blind = context.config.is_visitor && self.link.leads();
         if is_blind && is_any_other_alive(peers.keys(), &*context.bucket).await? {
             return Err(CatalogError::Unusable(
-                "nodes are running without a leader, so their release cannot be told. Nothing has \
-                 been changed: start a node with the role `catalog`, or stop them all"
+                "nodes are running without a leader, so their release cannot be told. Start a \
+                 node with the role `catalog`, or stop them all"
                     .into(),
             ));
         }
@@ -87,22 +85,18 @@ impl Catalog {
             with_backlog: false,
         };
         let Reply::Status {
-            heartbeat,
-            leader,
-            nodes,
-            ..
+            heartbeat, leader, nodes, ..
         } = self.link.call(&request, ATTEMPT_TIMEOUT).await?
         else {
             return Err(Link::misunderstood());
         };
-        // An older leader may not pass on the levels of the others.
-        let outdated = match Level::NEWEST.admits(heartbeat.level_max) {
-            false => vec![leader],
-            true => (nodes.into_iter())
-                .filter(|node| !Level::NEWEST.admits(node.level_max))
-                .map(|node| node.address)
-                .collect_vec(),
-        };
+        // A leader that has just begun may not list itself yet.
+        let outdated = (nodes.into_iter().map(|node| (node.address, node.level_max)))
+            .chain([(leader, heartbeat.level_max)])
+            .filter(|(_, level_max)| !Level::NEWEST.admits(*level_max))
+            .map(|(address, _)| address)
+            .unique()
+            .collect_vec();
         match outdated.is_empty() {
             true => Ok(heartbeat.term),
             false => Err(CatalogError::OutdatedNodes(outdated)),

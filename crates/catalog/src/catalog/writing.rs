@@ -12,12 +12,11 @@ use stratum_model::{Entry, Kind, ObjectName, Rederiving, Tenant, Version};
 use super::handle::{ATTEMPT_TIMEOUT, Catalog, DEADLINE};
 use crate::{
     error::{CatalogError, Result},
-    naming::Issuer,
     node::{Contact, Link},
     protocol::{CarriedFile, Change, Operation, OperationId, Outcome, Reply, Request},
     provenance::file_unique,
     registrar::client::Asking,
-    state::{Level, Revision},
+    state::Revision,
 };
 
 /// About 2,000 records.
@@ -102,7 +101,6 @@ impl Catalog {
         (file.may_be_logged || !self.link.leads() && self.commits_per_second() < CARRYING_RATE_MAX)
             && file.content.len() <= CARRIED_BYTES_MAX
             && self.link.context.bucket.folder().is_none()
-            && self.level() >= Level::CARRIED_FILES
     }
 
     /// Adds an uploaded file and the ids of its rows, unless any of those is stored already. It must be
@@ -178,9 +176,7 @@ impl Catalog {
     pub fn hand_on_age(&self, inputs: &[Arc<Entry>], outputs: &mut [Entry]) {
         let is_data = |entry: &Entry| entry.object.kind == Kind::Data;
         let inputs = inputs.iter().filter(|it| is_data(it));
-        if let Some(oldest) = inputs.map(|it| it.oldest_version()).min()
-            && self.level() >= Level::SHORT_LIVED_IDS
-        {
+        if let Some(oldest) = inputs.map(|it| it.oldest_version()).min() {
             (outputs.iter_mut().filter(|it| is_data(it))).for_each(|it| it.oldest_input = oldest);
         }
     }
@@ -282,20 +278,12 @@ impl Catalog {
         }
         // Heartbeats may be seconds apart. A file's name is the last trace of the commits before it,
         // should all else be put back from a backup.
-        let revision = self.link.contact.read(Contact::revision);
+        let known = (self.link.contact).read(|it| it.revision().zip(it.newest()));
         // No leader wrote a recovery's version, so a file named by it would pass for another history's.
-        let revision = revision.filter(|it| it.epoch != 0);
-        let revision = revision.ok_or_else(|| CatalogError::unavailable("no leader found yet"))?;
-        let ticket = self.latest().ok().and_then(|heard| {
-            let heartbeat = heard.heartbeat;
-            let issuer = match heartbeat.version < revision.version {
-                _ if heartbeat.term == revision.epoch => Issuer::Writer,
-                true => Issuer::Earlier,
-                false => Issuer::Later,
-            };
-            Some((heartbeat.ticket?, issuer))
-        });
-        let own = (self.link.names).next(ticket, self.link.context.host.random());
+        let known = known.filter(|(revision, _)| revision.epoch != 0);
+        let (revision, heard) =
+            known.ok_or_else(|| CatalogError::unavailable("no leader found yet"))?;
+        let own = (self.link.names).next(&heard.heartbeat, self.link.context.host.random());
         Ok(OperationId {
             began: revision.version,
             unique: file_unique(revision.epoch, own),
@@ -323,7 +311,7 @@ impl Catalog {
             match asking.claim(operation.id).await {
                 Ok(Some(grants)) => operation
                     .change
-                    .grant(grants, context.config.logged_ids_max(self.level())),
+                    .grant(grants, context.config.logged_ids_max),
                 // An earlier attempt may have stored them, which only the leader can tell.
                 Ok(None) => {}
                 Err(failure) => self.link.note_failure(assignment, failure)?,
@@ -377,8 +365,13 @@ impl Catalog {
                 Ok(Reply::Outcome(outcome, epoch)) => {
                     if let (&Outcome::Applied(version), Ok(term)) = (&outcome, term) {
                         let epoch = epoch.unwrap_or(term);
-                        let applied = Revision { version, epoch };
-                        (self.link.contact).update(|it| it.note_applied(applied, term));
+                        if epoch == term {
+                            let applied = Revision { version, epoch };
+                            self.link.contact.update(|it| it.note_applied(applied));
+                        } else {
+                            // To name that version, this node needs a ticket of the new leader.
+                            self.link.heartbeat(ATTEMPT_TIMEOUT).await.ok();
+                        }
                     }
                     return Ok(outcome);
                 }

@@ -63,9 +63,9 @@ struct Content {
     /// See [`LastWord`].
     #[serde(default)]
     is_final: bool,
-    /// Always true. A node at the base level challenges no leader without it.
+    /// Drawn for each term. Whoever knows it reads the live store, since no backup has this file.
     #[serde(default)]
-    may_be_deposed: bool,
+    holder: u64,
 }
 
 /// Tells one challenge from the next: its inode, and when it was made.
@@ -75,6 +75,8 @@ pub struct Lock {
     context: Context,
     folder: PathBuf,
     path: PathBuf,
+    /// That of this node's last term.
+    holder: u64,
     /// In the file, at the last look.
     version_seen: Option<u64>,
     found: LastWord,
@@ -126,6 +128,7 @@ impl Lock {
             context,
             folder: folder.into(),
             path: folder.join(PATH),
+            holder: 0,
             version_seen: None,
             found: LastWord::default(),
             held: None,
@@ -195,7 +198,7 @@ impl Lock {
             address: self.context.config.advertise.clone(),
             version,
             is_final,
-            may_be_deposed: true,
+            holder: self.holder,
         };
         // Not by its name, which may be a successor's by now.
         let file = held.as_mut().ok_or_else(deposed)?;
@@ -276,10 +279,11 @@ impl Lock {
         }
         let held = Arc::downgrade(&file);
         self.held = Some((folder, file));
+        self.holder = self.context.host.random();
         let is_final = self.read().is_some_and(|it| it.is_final);
         let version = self.update(false).inspect_err(|_| self.held = None)?;
         self.found = LastWord { version, is_final };
-        let mut leadership = Leadership::new(self.context.host.clone(), 0, version);
+        let mut leadership = Leadership::new(self.context.host.clone(), self.holder, version);
         leadership.is_version_final = is_final;
         leadership.holds_lock = Box::new(move || {
             (held.upgrade()).is_some_and(|file| is_still_at(&mut file.lock(), &path))
@@ -327,7 +331,7 @@ impl Elector for Lock {
         let has_committed = before.zip(version).is_some_and(|(old, new)| old != new);
         Ok(content.map_or(Found::Nobody, |content| Found::Holder {
             address: content.address,
-            holder: 0,
+            holder: content.holder,
             has_changed: std::mem::take(&mut self.has_answered) || has_committed || has_beaten,
         }))
     }

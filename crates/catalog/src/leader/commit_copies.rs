@@ -10,7 +10,7 @@ use std::{
     },
 };
 
-use futures::future::{Either, join_all, select_ok, try_join_all};
+use futures::future::{Either, join_all, select_ok};
 use parking_lot::Mutex;
 use stratum_model::{Entry, Kind, Nanos, Version};
 use tokio::time::timeout;
@@ -114,7 +114,7 @@ impl CommitCopies {
 
     /// Whether the copy that tidying spares is that of the metadata DB's last version, by the leader that
     /// wrote it. A deposed leader's copy of the same version tells of another retention and other files.
-    pub fn end_at(&self, head: &Head) -> bool {
+    fn end_at(&self, head: &Head) -> bool {
         self.of_last_version(head).is_some()
     }
 
@@ -123,14 +123,12 @@ impl CommitCopies {
         last.filter(|it| it.revision() == head.revision())
     }
 
-    /// Returns whether this leader must write a version before it tells any outcome. Its predecessor may
-    /// have made a commit of this `state` durable, and died before the copy was in `data/commits/`. At
-    /// the base level, a copy in `commits/` does not rule that out.
-    pub fn take_over(&self, state: &State) -> bool {
-        let is_covered = self.end_at(state.head()) && state.head().level > Level::BASE;
+    /// Before this leader's first version. Its predecessor may have made a commit of this `state` durable, and
+    /// died before the copy was in `data/commits/`. In an older store, a copy in `commits/` does not rule that out.
+    pub fn take_over(&self, state: &State) {
+        let is_covered = self.end_at(state.head()) && state.head().level >= Level::OLDEST_WRITTEN;
         let owes = !is_covered && state.file_index().uncompacted > 0;
         self.owes_one_with_data.store(owes, Relaxed);
-        owes
     }
 
     /// Fails unless the bucket still has the copy of the metadata DB's `last` version. Otherwise this node's
@@ -168,8 +166,8 @@ impl CommitCopies {
         CopyName::latest_operations(&*self.context.bucket, names).await
     }
 
-    /// Where to copy the version of `head`, which applies these `operations`. Later copies refer to the last.
-    pub fn names_for(&self, head: &Head, operations: &[Arc<Operation>]) -> Vec<CopyName> {
+    /// Where to copy the version of `head`, which applies these `operations`.
+    pub fn name_for(&self, head: &Head, operations: &[Arc<Operation>]) -> CopyName {
         let needs_proof = |it: &Arc<Operation>| {
             matches!(
                 it.change,
@@ -180,24 +178,17 @@ impl CommitCopies {
                 }
             )
         };
-        let plain = CopyName::new(head.version, self.epochs.own_id);
-        let with_data = CopyName {
-            is_with_data: true,
-            ..plain
-        };
-        if !self.owes_one_with_data.swap(false, Relaxed) && !operations.iter().any(needs_proof) {
-            vec![plain]
-        } else if head.level < Level::COMMITS_WITH_DATA {
-            vec![with_data, plain]
-        } else {
-            vec![with_data]
+        CopyName {
+            is_with_data: self.owes_one_with_data.swap(false, Relaxed)
+                || operations.iter().any(needs_proof),
+            ..CopyName::new(head.version, self.epochs.own_id)
         }
     }
 
     /// `state` is what the `operations` lead to.
     pub async fn write(
         &self,
-        names: &[CopyName],
+        name: CopyName,
         state: &State,
         operations: Vec<Arc<Operation>>,
     ) -> Result<()> {
@@ -208,16 +199,13 @@ impl CommitCopies {
             purges: state.unerased_purges(),
             ..CommitCopy::of(head, self.context.settings, self.opened)
         };
-        self.name_files(state, names, &mut copy);
+        self.name_files(state, name, &mut copy);
         copy.epochs = (self.epochs).since(copy.checkpoint.unwrap_or_default(), head.version);
         (copy.epochs).drain(..copy.epochs.len().saturating_sub(EPOCHS_MAX));
-        let writes = names
-            .iter()
-            .map(|it| it.write(&*self.context.bucket, &copy));
-        try_join_all(writes).await.map(drop)
+        name.write(&*self.context.bucket, &copy).await
     }
 
-    fn name_files(&self, state: &State, names: &[CopyName], copy: &mut CommitCopy) {
+    fn name_files(&self, state: &State, name: CopyName, copy: &mut CommitCopy) {
         let named = &mut *self.named.lock();
         let since = named.through.replace(state.version()).max(named.checkpoint);
         let added = state.records_from(since.map_or(Position::FIRST, Position::after));
@@ -229,7 +217,7 @@ impl CommitCopies {
         (copy.earlier, copy.checkpoint) = (named.earlier.clone(), named.checkpoint);
         if files.len() >= FILES_MAX {
             files.clear();
-            named.earlier.extend(names.last());
+            named.earlier.push(name);
         }
     }
 
@@ -250,16 +238,16 @@ impl CommitCopies {
         self.has_leftovers.fetch_or(released.count() > 0, Relaxed);
     }
 
-    /// Once the version that has these `names` is durable too.
-    pub fn supersede_with(&self, names: &[CopyName]) {
-        let with_data = names.iter().find(|it| it.is_with_data);
-        let released = with_data.and_then(|it| self.kept_with_data.lock().replace(*it));
+    /// Once the version that has this `name` is durable too.
+    pub fn supersede_with(&self, name: CopyName) {
+        let with_data = name.is_with_data.then_some(name);
+        let released = with_data.and_then(|it| self.kept_with_data.lock().replace(it));
         self.stored.update(|stored| {
             self.has_leftovers
                 .fetch_or(stored.len() > SUPERSEDED_MAX, Relaxed);
             stored.truncate(SUPERSEDED_MAX);
             stored.extend(released.filter(|it| !stored.contains(it)));
-            stored.extend(names);
+            stored.push(name);
         });
     }
 

@@ -199,11 +199,10 @@ impl StoredIds {
         match self.noting_failure(asking.claim(operation.id).await) {
             Some(Some(grants)) => {
                 let mut operation = Operation::clone(operation);
-                let level = context.replica.level().unwrap_or_default();
                 let ids_max = match operation.file {
                     // Whoever reads its version may not find it in the bucket.
                     Some(_) => usize::MAX,
-                    None => context.config.logged_ids_max(level),
+                    None => context.config.logged_ids_max,
                 };
                 operation.change.grant(grants, ids_max);
                 Claimed::Granted(Arc::new(operation))

@@ -25,7 +25,7 @@ use crate::{
     env::Horizon,
     error::{CatalogError, Result},
     protocol::OperationId,
-    state::{Head, Level, Position},
+    state::{Head, Position},
 };
 
 /// The first bytes of all keys.
@@ -36,9 +36,9 @@ pub const LOGGED_FILES_KEY: Bytes = Bytes::from_static(b"af");
 pub const HEAD_KEY: Bytes = Bytes::from_static(b"h");
 /// Rows before it are only read when a term begins.
 pub const FIRST_LOOKED_UP_KEY: Bytes = Bytes::from_static(b"o");
-/// Stands before such a head, and begins no message. A release that has no levels would skip the
+/// Stands before every head above level 0, and begins no message. A release that has no levels would skip the
 /// field, lead the store, and write the head without it.
-const ABOVE_BASE_LEVEL: &[u8] = &[0];
+const HEAD_PREFIX: &[u8] = &[0];
 
 pub fn record_key(position: Position) -> Bytes {
     [
@@ -95,13 +95,10 @@ pub fn encode(value: &impl Message) -> Bytes {
 }
 
 pub fn encode_head(head: &Head) -> Bytes {
-    match head.level {
-        Level::BASE => encode(head),
-        _ => [ABOVE_BASE_LEVEL, &encode(head)].concat().into(),
-    }
+    [HEAD_PREFIX, &encode(head)].concat().into()
 }
 
 pub fn decode<T: Message>(bytes: &[u8]) -> Result<T> {
-    stratum_wire::decode(bytes.strip_prefix(ABOVE_BASE_LEVEL).unwrap_or(bytes))
+    stratum_wire::decode(bytes.strip_prefix(HEAD_PREFIX).unwrap_or(bytes))
         .map_err(|error| CatalogError::undecodable("a row under catalog/", error))
 }

@@ -3,6 +3,10 @@
 //!
 //! Invariant: a version is durable, in the metadata DB and in its copy and with all its files, before it
 //! is published, and published before any of its outcomes is told.
+//!
+//! A leader's first step writes a version even if nothing has changed, and it answers nobody before that.
+//! So every file from then on is newer than a copy of the store that was made while no node ran, each
+//! version is named with the tickets of one leader (`naming`), and an older store has been migrated.
 
 use std::{sync::Arc, time::Duration};
 
@@ -54,8 +58,6 @@ pub struct Sequencer {
     pub has_logged_files: bool,
     pub settings: Settings,
     pub has_more_to_expire: bool,
-    /// Whether the next step must write a version, though nothing has changed.
-    pub must_write: bool,
     /// For the next version that is written.
     pub skip: Option<Skip>,
 }
@@ -121,8 +123,9 @@ impl Sequencer {
             outcomes.push(Some(outcome));
         }
         transaction.include(ids.seal());
-        if self.state.head().epoch != epoch {
-            transaction.migrate_rules();
+        let is_first = self.state.head().epoch != epoch;
+        if is_first {
+            transaction.migrate();
         }
 
         let tick = Tick {
@@ -131,7 +134,7 @@ impl Sequencer {
             observation: self.clocks.observation(),
             collected: self.garbage.collected(),
             erased: self.garbage.erasure.erased(),
-            is_forced: std::mem::take(&mut self.must_write),
+            is_forced: is_first,
         };
         let stamped_until = tick.observation.stamped_until;
         transaction.tick_if_due(tick, &self.settings);
@@ -150,8 +153,8 @@ impl Sequencer {
             // The copy is about as large.
             let bytes: usize = batch.values().flatten().map(|row| row.len()).sum();
             let limit = WRITE_TIMEOUT + transfer_time(2 * bytes);
-            let names = self.copies.names_for(state.head(), &applied);
-            let copy = self.copies.write(&names, &state, applied);
+            let name = self.copies.name_for(state.head(), &applied);
+            let copy = self.copies.write(name, &state, applied);
             let copy = try_join(copy, self.carried_files.upload_logged(&logged));
             // A recovery does not fence the old metadata DB, and a frozen machine trusts its old lease.
             let lease = self.leadership.until_seen_afresh().map(Ok);
@@ -168,7 +171,7 @@ impl Sequencer {
             // If the bucket ignores conditions, a deposed leader's write is not fenced.
             self.leadership.until_valid().await?;
             self.garbage.add_refused(refused);
-            self.copies.supersede_with(&names);
+            self.copies.supersede_with(name);
             if state.head().clock.stamped_until != stamped_until {
                 self.clocks
                     .note_stamps_until(state.head().clock.stamped_until);

@@ -377,9 +377,7 @@ impl Heartbeat {
             still_commits: false,
             peers_digest: 0,
             registrars_digest: 0,
-            former_ids_before: head.former_ids_before,
             stamped_until: head.clock.stamped_until,
-            names_holders: true,
             times_of_lost_ids: None,
             purged_before: state.snapshot().logs_purged_before(),
             is_erasure_due: (state.snapshot().all_purges())

@@ -29,7 +29,8 @@ use super::{
 use crate::{
     env::{OPEN_TIMEOUT, within},
     error::{CatalogError, Result},
-    state::{DISAGREEMENT_MIN, Skip},
+    state::{DISAGREEMENT_MIN, Level, Skip},
+    system::ClusterManifest,
 };
 
 /// Enough to read ten million entries from scratch.
@@ -68,6 +69,10 @@ pub async fn lead(
             context.bucket.check_is_no_copy(),
         )
         .await?;
+        // The format covers all that is in the store, so it rises first.
+        if context.config.new_store_level < Level::OLDEST_WRITTEN {
+            ClusterManifest::raise_format_in(&*context.bucket, Level::OLDEST_WRITTEN).await?;
+        }
         leadership.until_metadata_db_may_open().await;
         Ok(reading)
     });
@@ -131,9 +136,10 @@ pub async fn lead(
             reading,
             was_following,
         ));
-        let is_copied = copies.end_at(state.head());
-        let is_recovered = state.head().epoch == 0;
-        let owes_a_copy = !is_recovered && copies.take_over(&state);
+        // No leader wrote a recovery's version.
+        if state.head().epoch != 0 {
+            copies.take_over(&state);
+        }
         let may_be_restored = (is_cold || !was_following) && state.version() > Version(0);
         let (wall_clock, epoch) = (context.host.wall_clock(), watermark.epochs.own_id);
         let mut sequencer = Sequencer {
@@ -151,8 +157,6 @@ pub async fn lead(
             has_logged_files: !logged.is_empty(),
             settings: context.settings,
             has_more_to_expire: false,
-            // So that every file from now on is newer than a copy made while no node ran.
-            must_write: is_cold || !is_copied || is_recovered || owes_a_copy,
         };
         // Publishes the state.
         let again = again.into_iter().map(Prepared::again);

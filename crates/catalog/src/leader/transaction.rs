@@ -94,7 +94,6 @@ impl Transaction {
             version: Version(state.version().0 + 1),
             uptime,
             epoch,
-            former_ids_before: state.head().former_ids_before.or(Some(Nanos::MIN)),
             ..Head::clone(state.head())
         };
         Self {
@@ -241,8 +240,10 @@ impl Transaction {
         Ok(())
     }
 
-    /// For a leader's first version.
-    pub fn migrate_rules(&mut self) {
+    /// Brings an older store up to what this release writes. It is for a leader's first version, once
+    /// the operations of the last leader have been decided: their senders may know no such level.
+    pub fn migrate(&mut self) {
+        self.head.level = self.head.level.max(Level::OLDEST_WRITTEN);
         let Head { rules, version, .. } = &mut self.head;
         if let Some(policy) = rules.migrated() {
             tracing::warn!(
@@ -283,7 +284,6 @@ impl Transaction {
             version,
             uptime,
             retention,
-            level,
             ..
         } = self.head;
         let settings = Settings {
@@ -321,9 +321,7 @@ impl Transaction {
             }
             let rows_end = end_of_expired_entries(&self.state, next);
             timeline.tick(version, uptime, expire_before, rows_end, &settings);
-            if level >= Level::SHORT_LIVED_IDS {
-                timeline.advance_id_window((version, now), uptime, &settings);
-            }
+            timeline.advance_id_window((version, now), uptime, &settings);
             timeline.collected = timeline.collected.max(tick.collected);
             self.ticked = true;
             if !rules.is_empty() {

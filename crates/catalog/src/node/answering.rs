@@ -8,10 +8,7 @@ use super::{
     dates, instance_proof,
     link::{Link, PING_TIMEOUT},
 };
-use crate::{
-    protocol::{Call, Heartbeat, Reply, Request},
-    state::Level,
-};
+use crate::protocol::{Call, Heartbeat, Reply, Request};
 
 /// How long a node that is about to lead keeps a peer's request waiting. That is quicker and
 /// cheaper than its retries.
@@ -51,10 +48,7 @@ impl Link {
         let (holder, is_stopwatch) = (call.holder, matches!(call.request, Request::Stopwatch));
         let reply = self.answer(call).await;
         // Only now, since this node may have begun to lead meanwhile.
-        let is_proven = self.level() < Level::PROVEN_READERS
-            || self
-                .leader()
-                .is_some_and(|it| Some(it.leadership.holder) == holder);
+        let is_proven = (self.leader()).is_some_and(|it| Some(it.leadership.holder) == holder);
         match reply {
             _ if is_proven => reply,
             Reply::Date(_) => reply,

@@ -27,9 +27,8 @@ pub struct Contact {
     pub takeover: Option<Instant>,
     /// What this node last read from the metadata DB itself, for want of a leader.
     pub leaderless: Option<Heard>,
-    /// The newest version that applied an operation of this node's, with the term of the heartbeat
-    /// that it had then.
-    applied: Option<(Revision, u64)>,
+    /// The newest version that applied an operation of this node's, under the leader of its heartbeats.
+    applied: Option<Revision>,
 }
 
 impl Contact {
@@ -42,18 +41,11 @@ impl Contact {
     /// The newest version that this node knows to be durable. A restored store may lack what was
     /// applied, and a restore makes calls fail until a heartbeat brings another term. So either of
     /// those leaves only the heartbeat's version, which each call has the leader check.
-    ///
-    /// The epoch comes from the same reply as the version. An operation may be applied by a later
-    /// leader than the last heartbeat's, even at the same address.
     pub fn revision(&self) -> Option<Revision> {
-        let heartbeat = self.newest()?.heartbeat;
-        let applied = self.applied.filter(|(applied, term)| {
-            self.failing_since.is_none()
-                && *term == heartbeat.term
-                && applied.version > heartbeat.version
-        });
-        let Heartbeat { version, epoch, .. } = heartbeat;
-        Some(applied.map_or(Revision { version, epoch }, |it| it.0))
+        let Heartbeat { version, epoch, term, .. } = self.newest()?.heartbeat;
+        let applied = (self.applied)
+            .filter(|it| self.failing_since.is_none() && it.epoch == term && it.version > version);
+        Some(applied.unwrap_or(Revision { version, epoch }))
     }
 
     /// No lower than any that [`Self::revision`] has given under the present leader.
@@ -61,16 +53,15 @@ impl Contact {
         let Some(Heard { heartbeat, .. }) = self.newest() else {
             return Version(0);
         };
-        let applied = self.applied.filter(|it| it.1 == heartbeat.term);
-        applied.map_or(heartbeat.version, |it| it.0.version.max(heartbeat.version))
+        let applied = self.applied.filter(|it| it.epoch == heartbeat.term);
+        applied.map_or(heartbeat.version, |it| it.version.max(heartbeat.version))
     }
 
-    /// `term` is that of the newest heartbeat before the operation was sent.
-    pub fn note_applied(&mut self, applied: Revision, term: u64) {
-        if self.newest().is_some_and(|it| it.heartbeat.term == term) {
-            let earlier = self.applied.filter(|it| it.1 == term).map(|it| it.0);
-            let later = earlier.filter(|it| it.version > applied.version);
-            self.applied = Some((later.unwrap_or(applied), term));
+    /// It counts only if the leader that wrote it gave the newest heartbeat.
+    pub fn note_applied(&mut self, applied: Revision) {
+        if self.newest().is_some_and(|it| it.heartbeat.term == applied.epoch) {
+            let is_later = |it: &Revision| it.epoch == applied.epoch && it.version > applied.version;
+            self.applied = self.applied.filter(is_later).or(Some(applied));
         }
     }
 

@@ -60,7 +60,7 @@ pub struct Link {
     target: Watched<(Target, u64)>,
     pub store_instance: StoreInstance,
     pub contact: Watched<Contact>,
-    /// Why this node found that it must not lead, until it next hears from a leader.
+    /// Why this node found that it must neither lead nor write, until it next hears from a leader.
     pub obstacle: Watched<Option<CatalogError>>,
     /// Some of the other nodes, as the leader last told of them.
     pub(super) peers: Watched<Vec<NodeInfo>>,
@@ -130,7 +130,6 @@ impl Link {
             merge_memory_bytes: config.merge_memory_bytes,
             may_lead: config.may_lead,
             holds_files: self.holds_files(),
-            tags_files: true,
             erased_through: self.erased_through.read(|it| *it),
             may_register: config.may_lead && !config.is_visitor,
             level_max: Level::NEWEST.number(),
@@ -439,7 +438,7 @@ impl Link {
                 }
             }
         });
-        self.obstacle.update(Option::take);
+        (self.obstacle).update(|it| *it = heartbeat.check_level().err());
         self.confirm(heard);
         heard
     }

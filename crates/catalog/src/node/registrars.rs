@@ -29,11 +29,7 @@ pub async fn host_registrars(link: &Arc<Link>) {
                     .is_some_and(|it| it.heartbeat.registrars_digest != digest)
             })
             .await;
-        let reply = match link.registrars_digest() {
-            Some(0) => Some(Reply::Registrars(Assignment::default())),
-            _ => leader.try_to_ask(Request::Registrars).await,
-        };
-        match reply {
+        match leader.try_to_ask(Request::Registrars).await {
             Some(Reply::Registrars(new)) if new.digest() != digest => {
                 registrars.adopt(new, link.leads(), &link.context, &leader);
             }
@@ -46,10 +42,7 @@ pub async fn host_registrars(link: &Arc<Link>) {
 #[async_trait]
 impl LeaderLink for Link {
     async fn try_to_ask(&self, request: Request) -> Option<Reply> {
-        // A leader of an earlier release has no registrars, and would not understand.
-        if self.registrars_digest() != Some(0)
-            && let Ok(reply) = self.call(&request, CALL_TIMEOUT).await
-        {
+        if let Ok(reply) = self.call(&request, CALL_TIMEOUT).await {
             return Some(reply);
         }
         self.pause().await;

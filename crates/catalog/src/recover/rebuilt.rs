@@ -299,7 +299,7 @@ impl<'a> Rebuilt<'a> {
             });
         }
         let mut id_cutoff = surviving.id_cutoff();
-        if !surviving.last_commit.is_current && level >= Level::SHORT_LIVED_IDS {
+        if !surviving.last_commit.is_current {
             let data = live
                 .iter()
                 .filter(|it| matches!(it.object.kind, Kind::Data | Kind::Tombstones));

@@ -337,7 +337,7 @@ impl SurvivingObjects {
 
     /// The ids of blocks and pairs have always been lasting ones, for rows from this time on.
     pub fn short_lived_pairs_before(&self) -> Nanos {
-        let checkpoint = (self.checkpoints.first()).filter(|it| it.level >= Level::LASTING_PAIRS);
+        let checkpoint = (self.checkpoints.first()).filter(|it| it.level >= Level::OLDEST_WRITTEN);
         let segments = checkpoint.and_then(|it| it.segments.as_ref());
         segments.map_or(Nanos::MAX, |it| it.short_lived_pairs().before)
     }
@@ -404,16 +404,16 @@ impl SurvivingObjects {
         copied.or(saved)
     }
 
-    /// The store's feature level. If the manifest and the last commit are both lost it may be any,
+    /// The feature level of the recovered store. If the manifest and the last commit are both lost it may be any,
     /// and only the highest is safe.
     pub fn level(&self, of_manifest: Option<Level>) -> Level {
         let least = of_manifest.unwrap_or(match self.last_commit.is_current {
-            true => Level::BASE,
+            true => Level::OLDEST_WRITTEN,
             false => Level::NEWEST,
         });
         let copied = self.last_commit.copies.iter().map(|it| it.level);
         let saved = self.checkpoints.iter().map(|it| it.level);
-        copied.chain(saved).fold(least, Ord::max)
+        (copied.chain(saved)).fold(least.max(Level::OLDEST_WRITTEN), Ord::max)
     }
 }
 

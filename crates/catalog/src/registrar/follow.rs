@@ -105,7 +105,7 @@ impl Registrar {
             let now = Now {
                 uptime: feed.uptime,
                 dropped_before: feed.head.timeline.dropped_before(),
-                expiry: feed.head.id_expiry(&self.settings),
+                expiry: Some(feed.head.id_expiry(&self.settings)),
             };
             last_feed.update(|it| *it = (asked, now));
             let saved = poll.proposal.take_if(|it| it.0 <= feed.saved);

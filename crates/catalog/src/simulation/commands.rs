@@ -473,7 +473,7 @@ fn the_files_of_an_unfinished_run_outlast_a_restore_and_can_be_salvaged() {
 #[test]
 fn a_backup_has_the_format_of_its_snapshot_until_the_next_is_finished() {
     for_each_write(10, |universe, trap| async move {
-        let source = new_store_at(universe, Level::BASE).await;
+        let source = new_store_at(universe, Level::OLDEST_WRITTEN).await;
         let target = elsewhere(&source);
         work(&source, 1).await;
         back_up(&source, &target).await.unwrap();

@@ -24,6 +24,7 @@ mod holds;
 mod late_retries;
 mod lost_lists;
 mod metadata_db;
+mod names;
 mod odd_buckets;
 mod oracle;
 mod process;

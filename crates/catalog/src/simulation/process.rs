@@ -48,7 +48,7 @@ struct Life {
     /// When each ended by the node's own clock, and its length.
     suspensions: Vec<(Instant, Duration)>,
     wall_clock_shift: Nanos,
-    has_no_levels: bool,
+    is_of_last_release: bool,
 }
 
 impl Process {
@@ -83,9 +83,9 @@ impl Process {
             .get_or_insert_with(|| (Instant::now(), Vec::new()));
     }
 
-    /// From now on it calls as a release that has no feature levels.
-    pub fn forget_levels(&self) {
-        self.life.lock().has_no_levels = true;
+    /// From now on it calls as a release that knows only the oldest level that this one writes.
+    pub fn act_as_last_release(&self) {
+        self.life.lock().is_of_last_release = true;
     }
 
     pub fn set_wall_clock(&self, shift: Nanos) {
@@ -122,12 +122,13 @@ impl Process {
     }
 }
 
-/// The call as a release without feature levels would have sent it.
-fn without_levels(mut call: Call) -> Call {
-    call.level_max = 0;
+/// The call as the last release would have sent it.
+fn as_of_last_release(mut call: Call) -> Call {
+    let level_max = crate::Level::OLDEST_WRITTEN.number();
+    call.level_max = level_max;
     match &mut call.request {
-        Request::Apply(operation) => Arc::make_mut(operation).level_max = 0,
-        Request::Follow { node, .. } => node.level_max = 0,
+        Request::Apply(operation) => Arc::make_mut(operation).level_max = level_max,
+        Request::Follow { node, .. } => node.level_max = level_max,
         _ => {}
     }
     call
@@ -180,8 +181,8 @@ impl Host for Process {
         let peer: usize = address.parse().map_err(CatalogError::unavailable)?;
         let (listeners, universe) = (self.listeners.clone(), self.universe.clone());
         let mut call = decode(&universe.garble(encode(call)))?;
-        if self.life.lock().has_no_levels {
-            call = without_levels(call);
+        if self.life.lock().is_of_last_release {
+            call = as_of_last_release(call);
         }
         if let Request::Apply(operation) = &call.request
             && matches!(&operation.change, Change::Commit { grants, .. } if !grants.is_empty())

@@ -56,14 +56,13 @@ pub struct Head {
     pub totals: Totals,
     /// Of the leader that wrote this version. Zero if that is not known.
     pub epoch: u64,
-    /// Only for nodes at the base level, which take a head without it for one of format 3.
-    pub former_ids_before: Option<Nanos>,
     pub numbering: Numbering,
     pub level: Level,
     /// Into how many shards the last recovery divided the ids, if there was one.
     pub id_shards: Option<usize>,
 }
-message!(Head { 1 version, 2 next_entry, 3 uptime, 4 retention, 5 timeline, 6 clock, 7 totals, 30 epoch, 71 rules, 72 last_removal, 73 retention_set, 110 former_ids_before, 130 numbering, 160 id_shards, 180 level });
+// Field 110 is retired.
+message!(Head { 1 version, 2 next_entry, 3 uptime, 4 retention, 5 timeline, 6 clock, 7 totals, 30 epoch, 71 rules, 72 last_removal, 73 retention_set, 130 numbering, 160 id_shards, 180 level });
 
 /// A version of one history. A store that is restored from a backup uses the same numbers again,
 /// but under other epochs.
@@ -108,13 +107,12 @@ impl Head {
         .tick_period()
     }
 
-    /// `None` while a node of an earlier release may take writes, which would not look at rows.
-    pub fn id_expiry(&self, settings: &Settings) -> Option<IdExpiry> {
+    pub fn id_expiry(&self, settings: &Settings) -> IdExpiry {
         let (now, length) = (self.clock.time(self.uptime), settings.id_generation());
-        (self.level >= Level::SHORT_LIVED_IDS).then(|| IdExpiry {
+        IdExpiry {
             cutoff: self.timeline.id_cutoff(),
             generation: TimeRange::window(now, nanos(length)).max,
-        })
+        }
     }
 }
 

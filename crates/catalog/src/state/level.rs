@@ -12,6 +12,8 @@
 //! | write | each operation states its sender's highest level (`leader::transaction`) |
 //! | answer a query | so does each call, whose refusal makes it drop its replica (`node::link`) |
 //!
+//! This release writes only at its own level and at the last release's. It reads all earlier ones.
+//!
 //! To add a level, name it below and make it [`Level::NEWEST`]. Then describe it in
 //! docs/formats.md, and run `make sample`.
 
@@ -22,32 +24,11 @@ use std::fmt;
 pub struct Level(u32);
 
 impl Level {
-    /// That of a store from before there were levels.
-    pub const BASE: Self = Self(0);
-    /// A commit that is copied to `data/commits/` is no longer copied to `commits/` as well.
-    pub const COMMITS_WITH_DATA: Self = Self(1);
-    /// Data files keep the order of logs of one time, in columns of their own.
-    pub const ARRIVAL_ORDER: Self = Self(1);
-    /// A flushed file has its late rows in row groups of their own, after those of all its services.
-    pub const LATE_ROWS_APART: Self = Self(1);
-    /// A small file may travel inside its commit, and the last version may hold it in the bucket's stead.
-    pub const CARRIED_FILES: Self = Self(1);
-    /// Most ids expire before their rows, and the entry of a merged file says how old its rows are.
-    pub const SHORT_LIVED_IDS: Self = Self(1);
-    /// A node must prove that it can write the bucket. The cluster's secret is no longer enough.
-    pub const NODE_KEYS: Self = Self(1);
-    /// The catalog may list tombstones and hold retention rules, which queries must heed.
-    pub const REMOVALS: Self = Self(1);
-    /// The catalog may log a commit's ids by naming its file.
-    pub const IDS_IN_FILES: Self = Self(1);
+    /// That of release 0.3, and the lowest at which this release writes. A leader raises an older
+    /// store to it with its first version (`leader::transaction`), and so does a recovery.
+    pub const OLDEST_WRITTEN: Self = Self(2);
     /// The state of an alert rule is stored under the rule's name, with what its receivers have confirmed.
     pub const ALERTS_BY_NAME: Self = Self(2);
-    /// The leader can be asked to replace the retention rules only if they are still those that were read.
-    pub const CONDITIONAL_RULES: Self = Self(2);
-    /// No node archives the ids of blocks and pairs as short-lived ones.
-    pub const LASTING_PAIRS: Self = Self(2);
-    /// A node that cannot write the bucket must show that it has read the lease.
-    pub const PROVEN_READERS: Self = Self(2);
     /// Data files may have the columns `_link` and `_name`, without which a merge would lose ids.
     pub const IDS_IN_ROWS: Self = Self(3);
     /// `/api/v1/lines` joins stack traces, and reads arrays past an empty one. A node that does neither would store

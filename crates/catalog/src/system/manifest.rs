@@ -203,14 +203,9 @@ impl ClusterManifest {
             .then_some(path))
     }
 
-    /// Whether it is too old for this release to lead, even at the base level.
-    pub fn is_of_older_format(&self) -> bool {
-        self.format < format_at(Level::BASE)
-    }
-
     /// The highest that its format allows. The store has reached it, or an upgrade was cut short.
     pub fn level(&self) -> Level {
-        let number = self.format.saturating_sub(format_at(Level::BASE));
+        let number = self.format.saturating_sub(format_at(Level::default()));
         Level::known(number).expect("a newer format is refused as it is read")
     }
 
@@ -231,6 +226,12 @@ impl ClusterManifest {
         );
         *self = raised;
         Ok(())
+    }
+
+    /// The same, of whichever copy the `bucket` has.
+    pub async fn raise_format_in(bucket: &dyn Bucket, level: Level) -> Result<()> {
+        let (mut manifest, _) = Self::load(bucket, None).await?;
+        manifest.raise_format(bucket, level).await
     }
 
     /// Gives the `bucket` both copies, in place of any that is damaged or of a lower format. It lowers none,

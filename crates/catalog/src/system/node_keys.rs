@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use super::peers;
-use crate::{env::Bucket, error::Result, node::Link, state::Level};
+use crate::{env::Bucket, error::Result, node::Link};
 
 const FOLDER: &str = StoreFolder::Probe.name();
 const PREFIX: &str = "probe/node-key-";
@@ -60,17 +60,14 @@ fn path_of(key: KeyId) -> String {
 pub struct KeyDirectory {
     /// It holds the keys, which hold this.
     link: Weak<Link>,
-    /// As the manifest had it at the start. Only a leader could tell of a later one.
-    level: Level,
     /// Someone new is about, who may be looking for this node's key.
     newcomer: Arc<Notify>,
 }
 
 impl KeyDirectory {
-    pub fn new(link: &Arc<Link>, level: Level) -> Self {
+    pub fn new(link: &Arc<Link>) -> Self {
         Self {
             link: Arc::downgrade(link),
-            level,
             newcomer: Arc::default(),
         }
     }
@@ -156,11 +153,6 @@ impl Directory for KeyDirectory {
                 else => false,
             }
         })
-    }
-
-    fn trusts_shared_key(&self) -> bool {
-        let heard = self.link.upgrade().map(|link| link.level());
-        heard.is_some_and(|heard| heard.max(self.level) < Level::NODE_KEYS)
     }
 
     fn is_open_to_readers(&self, path: &str) -> bool {

@@ -44,7 +44,6 @@ fn as_reader(mut call: Call) -> Option<Call> {
             *node = NodeInfo {
                 erased_through: None,
                 may_register: false,
-                tags_files: true,
                 level_max: call.level_max,
                 is_unhealthy: true,
                 address: crate::Config::default().advertise,

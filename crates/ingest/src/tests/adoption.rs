@@ -72,7 +72,7 @@ async fn adopt(cluster: &Cluster) -> (u64, u64) {
 
 #[tokio::test(start_paused = true)]
 async fn a_catalog_that_was_put_back_gets_only_the_upload_that_was_acknowledged() {
-    for level in [Level::BASE, Level::NEWEST] {
+    for level in [Level::OLDEST_WRITTEN, Level::NEWEST] {
         let [files, backup, rest_of_data] = files_and_backup(level).await;
         let cluster = started_on([backup, files, rest_of_data].concat()).await;
         assert_eq!(adopt(&cluster).await, (2, 2));

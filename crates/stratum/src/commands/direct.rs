@@ -23,11 +23,20 @@ pub async fn with_catalog<T>(
     store: &Store,
     errand: impl AsyncFnOnce(&Catalog) -> Result<T, CatalogError>,
 ) -> anyhow::Result<T> {
+    visit(store, false, errand).await
+}
+
+/// The same. If it `may_raise_format` it also leads an older store, which shuts that store's release out.
+pub async fn visit<T>(
+    store: &Store,
+    may_raise_format: bool,
+    errand: impl AsyncFnOnce(&Catalog) -> Result<T, CatalogError>,
+) -> anyhow::Result<T> {
     // A mistyped `--store` must not become a new, empty one.
     let config = Config {
         is_visitor: true,
         may_create_store: false,
-        may_raise_format: false,
+        may_raise_format,
         ..Config::default()
     };
     let start = Catalog::start(store.clone(), config, CancellationToken::new());

@@ -17,7 +17,7 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let store = Store::open_existing(&args.store)?;
     let newest = Level::NEWEST;
-    match direct::with_catalog(&store, async |catalog| catalog.upgrade().await).await? {
+    match direct::visit(&store, true, async |catalog| catalog.upgrade().await).await? {
         before if before == newest => println!("The feature level is {newest} already."),
         before => println!(
             "Raised the feature level from {before} to {newest}. Earlier releases can no longer use this store."

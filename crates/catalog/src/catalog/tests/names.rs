@@ -28,7 +28,7 @@ async fn a_file_is_not_named_by_a_commit_that_a_restore_may_have_undone() {
         epoch: term,
     };
     let named = |contact: &Contact| contact.revision().map(|it| it.version);
-    contact.note_applied(applied, term);
+    contact.note_applied(applied);
     assert_eq!(contact.revision(), Some(applied));
 
     contact.failing_since = Some(heard.answered);
@@ -38,7 +38,7 @@ async fn a_file_is_not_named_by_a_commit_that_a_restore_may_have_undone() {
     contact.latest.as_mut().unwrap().heartbeat.term ^= 1;
     assert_eq!(named(&contact), Some(version));
     // The old leader's reply comes late.
-    contact.note_applied(applied, term);
+    contact.note_applied(applied);
     assert_eq!(named(&contact), Some(version));
 }
 
@@ -57,7 +57,7 @@ async fn a_name_has_the_tag_of_the_leader_that_applied_its_version() {
         panic!("{outcome:?}");
     };
     let heard = catalog.link.contact.read(|it| it.latest.unwrap());
-    assert_ne!(heard.heartbeat.term, term, "a heartbeat came meanwhile");
+    assert_eq!(heard.heartbeat.term, term, "its ticket is another leader's");
     let name = entry(&catalog, 0).object;
     assert_eq!(name.began, committed.version());
     assert_eq!(name.unique & file_unique(u64::MAX, 0), file_unique(term, 0));
@@ -77,7 +77,7 @@ async fn no_two_names_of_one_version_are_equal() {
     assert!(names.windows(2).all(|it| it[0] != it[1]));
 }
 
-/// The version at which one leader took over from another is known to nodes with tickets of both.
+/// A leader of release 0.3 gives tickets for its predecessor's last version.
 #[tokio::test(start_paused = true)]
 async fn equal_tickets_of_two_leaders_give_different_names() {
     let catalog = Catalog::for_tests(Store::in_memory()).await;
@@ -89,19 +89,3 @@ async fn equal_tickets_of_two_leaders_give_different_names() {
     assert!((0..1 << 18).map(name).all(|it| it != first));
 }
 
-/// Neither has written a version yet.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "a name came twice")]
-async fn known_issue_equal_tickets_of_two_later_leaders_give_one_name() {
-    let catalog = Catalog::for_tests(Store::in_memory()).await;
-    commit(&catalog, &entry(&catalog, 0), &[0]).await;
-    catalog.snapshot(None).await.unwrap();
-    let name = |_| catalog.new_object(&Tenant::default(), Kind::Data).unwrap();
-    (catalog.link.contact).update(|it| it.latest.as_mut().unwrap().heartbeat.term ^= 1);
-    let first = name(0);
-    (catalog.link.contact).update(|it| it.latest.as_mut().unwrap().heartbeat.term ^= 2);
-    assert!(
-        (0..1 << 18).map(name).all(|it| it != first),
-        "a name came twice"
-    );
-}

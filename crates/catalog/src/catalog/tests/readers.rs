@@ -10,21 +10,26 @@ use crate::{
 
 #[tokio::test]
 async fn the_secret_of_a_backup_does_not_open_the_live_catalog() {
-    check_readers(Config::default()).await;
+    check_readers(Store::in_memory(), Config::default()).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "the secret suffices")]
-async fn known_issue_before_an_upgrade_the_secret_of_a_backup_opens_it() {
-    check_readers(Config {
-        new_store_level: crate::state::Level::REMOVALS,
-        ..Config::default()
-    })
-    .await;
+async fn nor_does_it_open_that_of_a_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path().to_str().unwrap()).unwrap();
+    check_readers(store, Config::default()).await;
 }
 
-async fn check_readers(config: Config) {
-    let store = Store::in_memory();
+#[tokio::test]
+async fn nor_that_of_a_store_which_was_never_upgraded() {
+    let config = Config {
+        new_store_level: crate::Level::known(1).unwrap(),
+        ..Config::default()
+    };
+    check_readers(Store::in_memory(), config).await;
+}
+
+async fn check_readers(store: Store, config: Config) {
     let catalog = join(&store, config).await;
     let link = &catalog.link;
     let manifest = ClusterManifest::find(&StoreBucket::new(store)).await;
@@ -44,7 +49,7 @@ async fn check_readers(config: Config) {
         Request::Peers,
         Request::ReadBack { nonce: None },
     ] {
-        for other in [None, Some(!holder)] {
+        for other in [None, Some(0), Some(!holder)] {
             let reply = ask(request.clone(), other).await;
             assert!(matches!(reply, Reply::NotLeader), "the secret suffices");
         }

@@ -153,11 +153,11 @@ pub async fn restore(objects: &Objects) -> Bed {
     bed
 }
 
-fn manifest(objects: &Objects) -> Value {
+pub fn manifest(objects: &Objects) -> Value {
     serde_json::from_slice(&hex::decode(&objects["cluster/charter.json"]).unwrap()).unwrap()
 }
 
-fn samples() -> PathBuf {
+pub fn samples() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/e2e/operation/samples")
 }
 
@@ -206,6 +206,9 @@ async fn every_sample_can_be_read_and_carried_on() {
         );
 
         bed.cluster.start_stopped().await.unwrap();
+        let migrated = manifest(&objects)["format"].as_u64().unwrap().max(6);
+        assert_eq!(manifest(&objects_of(&bed).await)["format"], migrated);
+        assert_eq!(levels(&bed.cluster).await[0], migrated - 4);
         // Format 3 gave records other ids.
         let knows_retries = manifest(&objects)["format"] != 3;
         for [logs, spans] in [0, 1].map(exports).into_iter().filter(|_| knows_retries) {

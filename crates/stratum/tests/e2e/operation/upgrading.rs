@@ -17,6 +17,7 @@ use stratum_lab::{
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
+use super::samples::{check_answers, manifest, objects_of, read_sample, restore, samples};
 use crate::{
     bed::{BINARY, Bed, TIMEOUT, eventually, node, status_of},
     real_data,
@@ -200,11 +201,7 @@ async fn a_new_store_needs_no_upgrade() {
 
 #[tokio::test]
 async fn it_refuses_while_a_node_runs_without_a_leader() {
-    let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/e2e/operation/samples");
-    let mut bed = super::samples::restore(&super::samples::read_sample(
-        &samples.join("format-5.json.zst"),
-    ))
-    .await;
+    let mut bed = store_at_level_1().await;
     bed.cluster.kill_all();
     bed.cluster.add(node("ingest")).unwrap();
     bed.cluster.start_stopped().await.unwrap();
@@ -217,4 +214,39 @@ async fn it_refuses_while_a_node_runs_without_a_leader() {
     bed.cluster.kill_all();
     let (has_succeeded, said) = upgrade(&bed.cluster).await;
     assert!(has_succeeded && said.contains("Raised"), "{said}");
+}
+
+async fn store_at_level_1() -> Bed {
+    restore(&read_sample(&samples().join("format-5.json.zst"))).await
+}
+
+#[tokio::test]
+async fn it_raises_a_stopped_store_over_several_levels() {
+    let mut bed = store_at_level_1().await;
+    let (has_succeeded, said) = upgrade(&bed.cluster).await;
+    assert!(has_succeeded && said.contains("Raised"), "{said}");
+    bed.cluster.start_stopped().await.unwrap();
+    let [level, level_max] = levels(&bed.cluster).await;
+    assert_eq!(level, level_max);
+    check_answers(&bed).await;
+}
+
+/// Nodes of release 0.2 may be running at that level.
+#[tokio::test]
+async fn a_node_does_not_join_a_cluster_below_level_2_and_changes_nothing() {
+    let Some(old) = old_binary() else { return };
+    let mut bed = store_at_level_1().await;
+    bed.cluster.nodes[0].binary = old;
+    bed.cluster.start_stopped().await.unwrap();
+    bed.cluster.add(node("all")).unwrap();
+    let refusal = bed.cluster.start_stopped().await.unwrap_err().to_string();
+    assert!(refusal.contains("of release 0.3"), "{refusal}");
+    assert_eq!(levels(&bed.cluster).await, [1, 2]);
+    assert_eq!(manifest(&objects_of(&bed).await)["format"], 5);
+
+    let (has_succeeded, said) = upgrade(&bed.cluster).await;
+    assert!(has_succeeded, "{said}");
+    bed.cluster.nodes[1].start().unwrap();
+    bed.cluster.nodes[1].wait_ready().await.unwrap();
+    check_answers(&bed).await;
 }
