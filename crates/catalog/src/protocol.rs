@@ -13,7 +13,7 @@ use stratum_wire::{message, oneof};
 
 use crate::{
     error::{CatalogError, Result},
-    registrar::{Assignment, Feed, Grant, Inquiry, Poll},
+    registrar::{Assignment, Feed, Grant, Inquiry, Poll, times_of_unlogged},
     state::{Cursor, Level, Page, Revision, RuleHistory, Totals},
     strain::{CompactionDebt, ServiceNote, StrainReport},
 };
@@ -430,6 +430,8 @@ pub enum Change {
         has_ids_in_file: bool,
         /// Of those that were left to the file, the ones for which its rows could not stand in.
         logged_too: Arc<Ids>,
+        /// See [`LoggedFile::id_times`](crate::registrar::LoggedFile::id_times).
+        id_times: Option<TimeRanges>,
         /// From each shard that has any of the ids. If there are none, the leader is to claim them.
         grants: Vec<Grant>,
         /// Whether a new leader would commit the file again, were this commit rolled back.
@@ -459,7 +461,7 @@ pub enum Change {
     RaiseLevel(Level),
 }
 oneof!(Change {
-    1 Commit { 1 entry, 3 ids, 4 is_adoptable, 160 has_ids_in_file, 161 grants, 162 logged_too },
+    1 Commit { 1 entry, 3 ids, 4 is_adoptable, 160 has_ids_in_file, 161 grants, 162 logged_too, 163 id_times },
     2 Swap { 1 remove, 2 add },
     3 SetRetention(retention),
     4 Rederive(object),
@@ -492,6 +494,7 @@ impl Change {
             ids,
             has_ids_in_file: false,
             logged_too: Arc::default(),
+            id_times: None,
             grants: Vec::new(),
         }
     }
@@ -519,12 +522,14 @@ impl Change {
             ids,
             has_ids_in_file,
             logged_too,
+            id_times,
             grants,
             ..
         } = self
         {
             *grants = granted;
-            if *has_ids_in_file && ids.len() > ids_max {
+            if *has_ids_in_file && ids.len() > ids_max && times_of_unlogged(ids).next().is_some() {
+                *id_times = Some(TimeRanges::of_times(times_of_unlogged(ids)));
                 *logged_too = Arc::new(std::mem::take(ids).of_records_without_a_time());
             }
         }

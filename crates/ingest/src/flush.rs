@@ -34,7 +34,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use stratum_catalog::{CarriedFile, Catalog, CommitOutcome, Holder, Level, Revision};
+use stratum_catalog::{CarriedFile, Catalog, CommitOutcome, Holder, Revision};
 use stratum_dedup::{
     FileIds, Findings, HOLD_LIFETIME_MAX, IdKind, Identity, Ids, Known, Selection,
 };

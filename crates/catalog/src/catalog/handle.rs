@@ -241,7 +241,10 @@ impl Catalog {
     }
 
     fn suffices(&self, contact: &Contact) -> bool {
-        if contact.latest.is_some_and(|it| it.heartbeat.check_level().is_err()) {
+        if contact
+            .latest
+            .is_some_and(|it| it.heartbeat.check_level().is_err())
+        {
             false
         } else if self.link.holds_files() {
             contact.has_loaded()

@@ -16,7 +16,7 @@ use crate::{
     leader::erasure::Due,
     node::Contact,
     protocol::{Change, FOLLOW_HOLD, Rewrite},
-    state::{Level, Snapshot},
+    state::Snapshot,
 };
 
 /// The records that retention rules would hide as soon as they were stored.

@@ -85,7 +85,10 @@ impl Catalog {
             with_backlog: false,
         };
         let Reply::Status {
-            heartbeat, leader, nodes, ..
+            heartbeat,
+            leader,
+            nodes,
+            ..
         } = self.link.call(&request, ATTEMPT_TIMEOUT).await?
         else {
             return Err(Link::misunderstood());

@@ -146,6 +146,7 @@ impl Catalog {
             is_adoptable,
             has_ids_in_file: true,
             logged_too: Arc::default(),
+            id_times: None,
             grants: Vec::new(),
         };
         let operation = Operation {

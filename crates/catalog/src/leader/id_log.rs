@@ -233,6 +233,7 @@ impl NextEntry {
                 ids,
                 grants,
                 logged_too,
+                id_times,
                 ..
             } = &operation.change
         {
@@ -248,7 +249,11 @@ impl NextEntry {
                 .filter(|_| ids.is_empty() && !grants.is_empty())
             {
                 Some(entry) => {
-                    self.entry.files.push(LoggedFile { entry, shards });
+                    self.entry.files.push(LoggedFile {
+                        entry,
+                        shards,
+                        id_times: id_times.clone(),
+                    });
                     self.carried.add(logged_too);
                 }
                 None => self.carried.add(ids),

@@ -42,7 +42,12 @@ impl Contact {
     /// applied, and a restore makes calls fail until a heartbeat brings another term. So either of
     /// those leaves only the heartbeat's version, which each call has the leader check.
     pub fn revision(&self) -> Option<Revision> {
-        let Heartbeat { version, epoch, term, .. } = self.newest()?.heartbeat;
+        let Heartbeat {
+            version,
+            epoch,
+            term,
+            ..
+        } = self.newest()?.heartbeat;
         let applied = (self.applied)
             .filter(|it| self.failing_since.is_none() && it.epoch == term && it.version > version);
         Some(applied.unwrap_or(Revision { version, epoch }))
@@ -59,8 +64,12 @@ impl Contact {
 
     /// It counts only if the leader that wrote it gave the newest heartbeat.
     pub fn note_applied(&mut self, applied: Revision) {
-        if self.newest().is_some_and(|it| it.heartbeat.term == applied.epoch) {
-            let is_later = |it: &Revision| it.epoch == applied.epoch && it.version > applied.version;
+        if self
+            .newest()
+            .is_some_and(|it| it.heartbeat.term == applied.epoch)
+        {
+            let is_later =
+                |it: &Revision| it.epoch == applied.epoch && it.version > applied.version;
             self.applied = self.applied.filter(is_later).or(Some(applied));
         }
     }

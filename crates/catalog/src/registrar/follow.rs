@@ -8,7 +8,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use stratum_dedup::{Archiver, Ids, Manifest, NextPack, Now, Pack, Update};
-use stratum_model::{Kind, ObjectName, Tenant};
+use stratum_model::{Kind, ObjectName, Tenant, Version};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep, timeout},
@@ -118,6 +118,9 @@ impl Registrar {
                 };
                 self.index.restore(Manifest::clone(&manifest));
                 self.spawn(|this| async move { this.index.warm(&manifest).await });
+                let earlier = self.own_files(&feed.entries);
+                (self.unread).update(|unread| unread.extend(earlier.iter().map(|it| it.1.clone())));
+                self.spawn(|this| this.read_earlier_files(earlier));
                 self.spawn(|this| this.keep_applying(to_apply));
                 self.spawn(|this| {
                     this.archive_while_fed(leader.clone(), feed.term, last_feed.clone())
@@ -129,10 +132,37 @@ impl Registrar {
         }
     }
 
+    /// The files with ids of this shard, each with its version.
+    fn own_files(&self, entries: &[Arc<LogEntry>]) -> Vec<(Version, LoggedFile)> {
+        let files = (entries.iter()).flat_map(|it| it.files.iter().map(|file| (it.version, file)));
+        let own = files.filter(|(_, file)| file.shards.contains(self.shard.number));
+        own.map(|(version, file)| (version, file.clone())).collect()
+    }
+
+    /// Those of the first feed, in any order, so that one which gives errors holds up nothing else.
+    async fn read_earlier_files(self: Arc<Self>, files: Vec<(Version, LoggedFile)>) {
+        let reads = Vec::from_iter(files.iter().map(|(version, file)| {
+            let read = self.ids_of(*version, file);
+            read.map(move |ids| (file, ids)).boxed()
+        }));
+        let mut reads = stream::iter(reads).buffer_unordered(UNARCHIVED_FILES_MAX);
+        while let Some((file, ids)) = reads.next().await {
+            self.index.complete(Arc::unwrap_or_clone(ids));
+            (self.unread).update(|all| all.retain(|it| it.entry.object != file.entry.object));
+            // The lease is renewed on these threads.
+            tokio::task::yield_now().await;
+        }
+    }
+
     async fn keep_applying(self: Arc<Self>, mut feeds: mpsc::UnboundedReceiver<Box<Feed>>) {
-        let (mut files, mut since) = (0, None::<Instant>);
+        let (mut files, mut since, mut is_first) = (0, None::<Instant>, true);
         while let Some(feed) = feeds.recv().await {
-            files += self.apply(&feed.entries).await;
+            for entry in &feed.entries {
+                let own = self.own_files(std::slice::from_ref(entry));
+                files += own.len();
+                self.apply(entry, if is_first { &[] } else { &own }).await;
+            }
+            is_first = false;
             since = since.or((files > 0).then(|| self.host.now()));
             let is_old = since.is_some_and(|it| self.host.since(it) >= UNARCHIVED_FILE_AGE_MAX);
             if is_old || files >= UNARCHIVED_FILES_MAX {
@@ -144,45 +174,37 @@ impl Registrar {
         }
     }
 
-    /// Returns how many of the `entries`' files have ids of this shard.
-    async fn apply(&self, entries: &[Arc<LogEntry>]) -> usize {
-        let is_own = |it: &&LoggedFile| it.shards.contains(self.shard.number);
-        let files = entries.iter().flat_map(|it| &it.files).filter(is_own);
-        let reads = Vec::from_iter(files.map(|file| self.ids_of(file).boxed()));
-        let count = reads.len();
-        let mut reads = stream::iter(reads).buffered(UNARCHIVED_FILES_MAX);
-        for entry in entries {
-            let (version, mut pack) = (entry.version, NextPack::default());
-            for file in Vec::from_iter(entry.files.iter().filter(is_own)) {
-                match reads.next().await.flatten() {
-                    Some(ids) => pack.add(&ids),
-                    None => self.index.note_lost(file.cutoff(version)),
-                }
-            }
-            if !entry.untouched.contains(self.shard.number) {
-                pack.add(&self.shard.part_of(&entry.ids));
-                // Even if it is empty, since the log keeps an entry until it has been archived.
-                let ids = pack.into_ids();
-                self.index.add(Pack { version, ids });
-            }
-            for &commit in &entry.decided {
-                self.claims.lock().release(commit);
-            }
-            // The lease is renewed on these threads.
-            tokio::task::yield_now().await;
+    async fn apply(&self, entry: &LogEntry, files: &[(Version, LoggedFile)]) {
+        let (version, mut pack) = (entry.version, NextPack::default());
+        for (_, file) in files {
+            pack.add(&*self.ids_of(version, file).await);
         }
-        count
+        if !entry.untouched.contains(self.shard.number) {
+            pack.add(&self.shard.part_of(&entry.ids));
+            // Even if it is empty, since the log keeps an entry until it has been archived.
+            let ids = pack.into_ids();
+            self.index.add(Pack { version, ids });
+        }
+        for &commit in &entry.decided {
+            self.claims.lock().release(commit);
+        }
+        // The lease is renewed on these threads.
+        tokio::task::yield_now().await;
     }
 
-    /// Only the file of an earlier epoch has to be read.
-    async fn ids_of(&self, file: &LoggedFile) -> Option<Arc<Ids>> {
+    /// Only the file of an earlier epoch has to be read. If it is lost, so are its ids.
+    async fn ids_of(&self, version: Version, file: &LoggedFile) -> Arc<Ids> {
         let claimed = (self.claims.lock()).granted_ids(OperationId::of(&file.entry.object));
-        if claimed.is_some() {
-            return claimed;
+        if let Some(ids) = claimed {
+            return ids;
         }
-        self.file_reads
-            .part_of(self.shard, &file.entry, &*self.bucket)
-            .await
+        let read = self
+            .file_reads
+            .part_of(self.shard, &file.entry, &*self.bucket);
+        read.await.unwrap_or_else(|| {
+            self.index.note_lost(file.cutoff(version));
+            Arc::default()
+        })
     }
 
     /// One that was paused may have slept through a recovery. It must not then upload ids whose rows that has
@@ -193,6 +215,9 @@ impl Registrar {
         term: u64,
         last_feed: Arc<LastFeed>,
     ) {
+        // A manifest says that it has all ids up to some version.
+        self.applied.wait_until(Option::is_some).await;
+        self.unread.wait_until(Vec::is_empty).await;
         let is_recent = |it: &(Instant, Now)| self.host.age(it.0) < FEED_LIFETIME;
         let mut work = pin!(self.keep_archiving(leader, term, &last_feed));
         loop {

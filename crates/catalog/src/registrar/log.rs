@@ -3,8 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use stratum_dedup::{Cutoff, Ids, Manifest};
-use stratum_model::{Entry, Version};
+use itertools::Itertools;
+use stratum_dedup::{Cutoff, IdKind, Ids, Manifest};
+use stratum_model::{Entry, Nanos, TimeRanges, Version};
 use stratum_wire::{convert, message};
 use tokio::time::sleep;
 
@@ -47,10 +48,25 @@ pub struct LoggedFile {
     pub entry: Arc<Entry>,
     /// Those that have any of them.
     pub shards: ShardSet,
+    /// Covers the [times](times_of_unlogged) of the ids that only the file has. Earlier releases do not say.
+    pub id_times: Option<TimeRanges>,
 }
-message!(LoggedFile { 1 entry, 2 shards });
+message!(LoggedFile { 1 entry, 2 shards, 3 id_times });
+
+/// The times of those `ids` that a commit may leave to its file. The log always has the others.
+pub fn times_of_unlogged(ids: &Ids) -> impl Iterator<Item = Nanos> {
+    let parts = ids
+        .iter()
+        .filter(|(kind, id)| *kind != IdKind::Request && id.time >= 0);
+    parts.map(|(_, id)| id.coarse_time_end()).dedup()
+}
 
 impl LoggedFile {
+    /// False only if no id of these [times](times_of_unlogged) is among those that only the file has.
+    pub fn may_have_any(&self, times: &TimeRanges) -> bool {
+        (self.id_times.as_ref()).is_none_or(|own| times.ranges().iter().any(|it| own.overlaps(*it)))
+    }
+
     /// Covers its ids, which this `version` added. Rows answer for them if they are lost.
     pub fn cutoff(&self, version: Version) -> Cutoff {
         Cutoff::through(Some(version), Some(self.entry.times.hull().max))

@@ -32,7 +32,7 @@ mod service;
 pub use self::{
     follow::LeaderLink,
     hosted::Registrars,
-    log::{LogEntry, LoggedFile, ShardSet, read_ids},
+    log::{LogEntry, LoggedFile, ShardSet, read_ids, times_of_unlogged},
     messages::{Assignment, Feed, Grant, Inquiry, Owner, Poll},
     room::{Admitted, IdRoom},
 };

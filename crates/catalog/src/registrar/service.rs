@@ -4,7 +4,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use stratum_dedup::{Holds, IdIndex, Ids, Known, Shard, Unavailable};
-use stratum_model::{Nanos, Version};
+use stratum_model::{Nanos, TimeRanges, Version};
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep, timeout},
@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use super::{
     claims::{Claim, Claims, Taken},
     file_reads::FileReads,
+    log::{LoggedFile, times_of_unlogged},
     messages::{Grant, Inquiry, Question},
     room::Admitted,
 };
@@ -46,8 +47,12 @@ pub struct Registrar {
     pub(super) settings: Settings,
     pub(super) index: Arc<IdIndex>,
     pub(super) claims: Mutex<Claims>,
-    /// The index has the ids of every commit up to this one. `None` until that covers all earlier epochs.
+    /// The index has the ids of every commit up to this one, but for the `unread`. `None` until that covers
+    /// all earlier epochs.
     pub(super) applied: Watched<Option<Arc<Head>>>,
+    /// The files of earlier epochs whose ids are not in the index yet. Meanwhile it answers only about other
+    /// ids, and archives none.
+    pub(super) unread: Watched<Vec<LoggedFile>>,
     holds: Mutex<Holds>,
     carrying_on: Arc<Semaphore>,
     began: Instant,
@@ -88,6 +93,7 @@ impl Registrar {
             file_reads: context.registrars.file_reads.clone(),
             claims: Mutex::default(),
             applied: Watched::default(),
+            unread: Watched::default(),
             holds: Mutex::default(),
             carrying_on: Arc::new(Semaphore::new(1)),
             unanswered: Mutex::default(),
@@ -121,9 +127,22 @@ impl Registrar {
         self.applied.wait(reached).await
     }
 
+    /// The same, once the index also has any of the `ids` that those versions stored.
+    async fn until_it_knows(&self, ids: &Ids, version: Version) -> Nanos {
+        let dropped_before = self.until_applied(version).await;
+        if !self.unread.read(Vec::is_empty) {
+            let times = TimeRanges::of_times(times_of_unlogged(ids));
+            let knows = |all: &Vec<LoggedFile>| !all.iter().any(|it| it.may_have_any(&times));
+            self.unread.wait_until(knows).await;
+        }
+        dropped_before
+    }
+
     /// An id that another batch commits after the look-up is still held by that batch.
     async fn hold(&self, holder: u64, version: Version, ids: &Arc<Ids>) -> Option<Known> {
-        let dropped_before = timeout(WAIT_MAX, self.until_applied(version)).await.ok()?;
+        let dropped_before = timeout(WAIT_MAX, self.until_it_knows(ids, version))
+            .await
+            .ok()?;
         let mut find = pin!(self.index.answer(ids, dropped_before));
         let known = logged(match timeout(SLOW_LOOK_UP, &mut find).await {
             Ok(found) => found,
@@ -161,7 +180,7 @@ impl Registrar {
     ) -> Option<bool> {
         let take = async {
             // The leader could decide no commit that is named by a later version, so nothing would free its claim.
-            self.until_applied(commit.began).await;
+            self.until_it_knows(ids, commit.began).await;
             while self.index.is_backlogged_among(self.shard.count) {
                 sleep(ROOM_LOOK_PERIOD).await;
             }

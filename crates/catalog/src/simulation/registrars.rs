@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::{join, join_all};
-use stratum_dedup::{Id, IdKind, Ids, Receipt, Shard};
+use stratum_dedup::{FileIds, Id, IdKind, Ids, Receipt, Shard};
 use stratum_model::{Entry, Lineage, Nanos, Tenant, Version};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -460,8 +460,7 @@ fn a_file_whose_errors_come_slowly_holds_a_new_leaders_writes_up_no_longer() {
 }
 
 #[test]
-#[should_panic(expected = "Elapsed")]
-fn known_issue_an_unreadable_file_holds_up_writes_that_it_cannot_have() {
+fn an_unreadable_file_holds_up_no_write_that_it_cannot_have() {
     check(|cluster| async move {
         for _ in 0..10 {
             cluster.expect_service(INGESTERS[0], seconds(5)).await;
@@ -469,6 +468,42 @@ fn known_issue_an_unreadable_file_holds_up_writes_that_it_cannot_have() {
         cluster.universe.stored.lock().refuses_lineages = Some(Duration::ZERO);
         (0..3).for_each(|node| _ = cluster.start(node, Role::All));
         insist(&cluster, seconds(18)).await;
+    });
+}
+
+/// Its errors pass before they count as a loss, and its registrars are replaced once more meanwhile.
+#[test]
+fn the_ids_of_a_file_that_is_unreadable_for_a_while_are_never_stored_again() {
+    check(|cluster| async move {
+        for _ in 0..10 {
+            cluster.expect_service(INGESTERS[0], seconds(5)).await;
+        }
+        let mut stored = Ids::default();
+        for upload in cluster.universe.oracle.lock().evidence.uploads.values() {
+            let ids = stratum_wire::decode::<FileIds>(&upload.lineage.ids).unwrap();
+            stored = stored.merged(&ids.into_added());
+        }
+        let (stored, catalog) = (
+            Arc::new(stored),
+            cluster.member(INGESTERS[0]).worker.catalog,
+        );
+        let look_up = || catalog.hold(catalog.new_holder(), stored.clone(), seconds(4));
+        let before = look_up().await.unwrap().stored;
+        assert!(!before.is_empty());
+
+        cluster.universe.stored.lock().refuses_lineages = Some(Duration::ZERO);
+        for revision in 0..2 {
+            (0..3).for_each(|node| _ = cluster.start(node, Role::All));
+            while catalog.commit_ids(ids(revision)).await.is_err() {}
+            assert!(look_up().await.is_err());
+        }
+        cluster.universe.stored.lock().refuses_lineages = None;
+        sleep(seconds(2)).await;
+        let after = look_up().await.unwrap();
+        assert_eq!(
+            (after.stored, after.horizon.lost),
+            (before, Default::default())
+        );
     });
 }
 

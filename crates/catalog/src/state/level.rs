@@ -27,8 +27,6 @@ impl Level {
     /// That of release 0.3, and the lowest at which this release writes. A leader raises an older
     /// store to it with its first version (`leader::transaction`), and so does a recovery.
     pub const OLDEST_WRITTEN: Self = Self(2);
-    /// The state of an alert rule is stored under the rule's name, with what its receivers have confirmed.
-    pub const ALERTS_BY_NAME: Self = Self(2);
     /// Data files may have the columns `_link` and `_name`, without which a merge would lose ids.
     pub const IDS_IN_ROWS: Self = Self(3);
     /// `/api/v1/lines` joins stack traces, and reads arrays past an empty one. A node that does neither would store

@@ -163,6 +163,11 @@ impl IdIndex {
         }
     }
 
+    /// Adds ids that belong to a pack which is added without them. Nothing may be archived until it has both.
+    pub fn complete(&self, ids: Ids) {
+        self.tables.lock().active.insert(ids);
+    }
+
     /// In place of ids that a pack lacks, before it is added. The next manifest is made at once, since a commit
     /// that is named by that pack's version is refused, and so needs a later one.
     pub fn note_lost(&self, ids: Cutoff) {

@@ -88,4 +88,3 @@ async fn equal_tickets_of_two_leaders_give_different_names() {
     (catalog.link.contact).update(|it| it.latest.as_mut().unwrap().heartbeat.term ^= 1);
     assert!((0..1 << 18).map(name).all(|it| it != first));
 }
-
