@@ -4,8 +4,9 @@
 //! once a month among 500 busy ingesters, and one file would overwrite another. So they are counted: each of the
 //! leader's heartbeats has a *ticket* of its own, and a node follows its latest ticket with a count of its names.
 //!
-//! Invariant: a version is named only with the tickets of the leader that wrote it. A leader writes a version
-//! before its first heartbeat, and a node names no version of a leader whose heartbeat it has not had.
+//! Invariant: a version is named only with tickets of the leader that wrote it. So a new leader gives none until it
+//! has written one, which it does at once, and nodes go on with their last ticket meanwhile. A node names no version
+//! of a leader whose heartbeat it has not had.
 
 use parking_lot::Mutex;
 
@@ -15,9 +16,24 @@ use crate::protocol::Heartbeat;
 /// first, and no heartbeat for the second.
 const COUNT_BITS: u32 = 18;
 
-/// The two bits between a ticket and a count, if the ticket's leader has written no version yet. Only one of
-/// release 0.3 answers before that.
-const OF_LATER_LEADER: u64 = 2;
+/// What a node's names begin with, for the versions of one leader.
+#[derive(Clone, Copy)]
+pub struct Ticket {
+    /// Of that leader.
+    pub epoch: u64,
+    prefix: u64,
+}
+
+impl Ticket {
+    pub fn of(heartbeat: &Heartbeat) -> Option<Self> {
+        // A leader of release 0.3 also gives tickets for its predecessor's version, which this bit sets apart.
+        let is_of_later_leader = heartbeat.term != heartbeat.epoch;
+        Some(Self {
+            epoch: heartbeat.epoch,
+            prefix: heartbeat.ticket? << 2 | u64::from(is_of_later_leader) << 1,
+        })
+    }
+}
 
 /// One process's names.
 #[derive(Default)]
@@ -26,12 +42,11 @@ pub struct Names {
 }
 
 impl Names {
-    /// In the lowest 40 bits. A node that reads the catalog without a leader has no ticket, and cannot write.
-    pub fn next(&self, heartbeat: &Heartbeat, random: u64) -> u64 {
+    /// In the lowest 40 bits.
+    pub fn next(&self, ticket: Ticket, random: u64) -> u64 {
         let mut last = self.last_count.lock();
         let count = last.unwrap_or(random >> 32).wrapping_add(1) % (1 << COUNT_BITS);
         *last = Some(count);
-        let issuer = u64::from(heartbeat.term != heartbeat.epoch) * OF_LATER_LEADER;
-        (heartbeat.ticket).map_or(random, |ticket| ticket << 2 | issuer) << COUNT_BITS | count
+        ticket.prefix << COUNT_BITS | count
     }
 }

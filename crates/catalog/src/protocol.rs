@@ -291,7 +291,7 @@ pub struct Heartbeat {
     pub level: Level,
     /// The highest that the leader knows.
     pub level_max: u32,
-    /// No other heartbeat of this leader has it. See `naming`.
+    /// No other heartbeat of this leader has it. `None` until it has written a version. See `naming`.
     pub ticket: Option<u64>,
     /// No log from this time on has a tombstone, in any tenant.
     pub purged_before: Nanos,

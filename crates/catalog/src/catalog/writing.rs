@@ -279,12 +279,12 @@ impl Catalog {
         }
         // Heartbeats may be seconds apart. A file's name is the last trace of the commits before it,
         // should all else be put back from a backup.
-        let known = (self.link.contact).read(|it| it.revision().zip(it.newest()));
-        // No leader wrote a recovery's version, so a file named by it would pass for another history's.
-        let known = known.filter(|(revision, _)| revision.epoch != 0);
-        let (revision, heard) =
-            known.ok_or_else(|| CatalogError::unavailable("no leader found yet"))?;
-        let own = (self.link.names).next(&heard.heartbeat, self.link.context.host.random());
+        let (revision, ticket) = (self.link.contact.read(Contact::to_name))
+            .ok_or_else(|| CatalogError::unavailable("no leader found yet"))?;
+        let own = self
+            .link
+            .names
+            .next(ticket, self.link.context.host.random());
         Ok(OperationId {
             began: revision.version,
             unique: file_unique(revision.epoch, own),
@@ -366,7 +366,8 @@ impl Catalog {
                 Ok(Reply::Outcome(outcome, epoch)) => {
                     if let (&Outcome::Applied(version), Ok(term)) = (&outcome, term) {
                         let epoch = epoch.unwrap_or(term);
-                        if epoch == term {
+                        let ticket = self.link.contact.read(|it| it.ticket);
+                        if epoch == term && ticket.is_some_and(|it| it.epoch == epoch) {
                             let applied = Revision { version, epoch };
                             self.link.contact.update(|it| it.note_applied(applied));
                         } else {

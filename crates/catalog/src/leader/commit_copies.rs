@@ -114,7 +114,7 @@ impl CommitCopies {
 
     /// Whether the copy that tidying spares is that of the metadata DB's last version, by the leader that
     /// wrote it. A deposed leader's copy of the same version tells of another retention and other files.
-    fn end_at(&self, head: &Head) -> bool {
+    pub fn end_at(&self, head: &Head) -> bool {
         self.of_last_version(head).is_some()
     }
 
@@ -123,12 +123,14 @@ impl CommitCopies {
         last.filter(|it| it.revision() == head.revision())
     }
 
-    /// Before this leader's first version. Its predecessor may have made a commit of this `state` durable, and
-    /// died before the copy was in `data/commits/`. In an older store, a copy in `commits/` does not rule that out.
-    pub fn take_over(&self, state: &State) {
+    /// Returns whether this leader must write a version before it tells any outcome. Its predecessor may
+    /// have made a commit of this `state` durable, and died before the copy was in `data/commits/`. In an
+    /// older store, a copy in `commits/` does not rule that out.
+    pub fn take_over(&self, state: &State) -> bool {
         let is_covered = self.end_at(state.head()) && state.head().level >= Level::OLDEST_WRITTEN;
         let owes = !is_covered && state.file_index().uncompacted > 0;
         self.owes_one_with_data.store(owes, Relaxed);
+        owes
     }
 
     /// Fails unless the bucket still has the copy of the metadata DB's `last` version. Otherwise this node's

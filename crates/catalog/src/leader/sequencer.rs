@@ -3,10 +3,6 @@
 //!
 //! Invariant: a version is durable, in the metadata DB and in its copy and with all its files, before it
 //! is published, and published before any of its outcomes is told.
-//!
-//! A leader's first step writes a version even if nothing has changed, and it answers nobody before that.
-//! So every file from then on is newer than a copy of the store that was made while no node ran, each
-//! version is named with the tickets of one leader (`naming`), and an older store has been migrated.
 
 use std::{sync::Arc, time::Duration};
 
@@ -58,6 +54,8 @@ pub struct Sequencer {
     pub has_logged_files: bool,
     pub settings: Settings,
     pub has_more_to_expire: bool,
+    /// Whether the next step must write a version, though nothing has changed.
+    pub must_write: bool,
     /// For the next version that is written.
     pub skip: Option<Skip>,
 }
@@ -70,6 +68,8 @@ impl Sequencer {
         mut queue: mpsc::Receiver<Prepared>,
     ) -> Result<()> {
         let mut delay = CommitDelay::default();
+        // It gives no tickets until it has (`naming`).
+        self.must_write = self.state.head().epoch != self.watermark.epochs.own_id;
         loop {
             let mut group = Vec::new();
             let operations = queue.recv_many(&mut group, GROUP_OPERATIONS_MAX);
@@ -91,7 +91,7 @@ impl Sequencer {
         let head = self.state.head();
         let period = head.tick_period(&self.settings);
         let next_tick = head.timeline.last_tick().unwrap_or_default() + period;
-        let idle = if self.has_more_to_expire {
+        let idle = if self.has_more_to_expire || self.must_write {
             Duration::ZERO
         } else {
             next_tick.saturating_sub(self.clocks.uptime())
@@ -123,8 +123,7 @@ impl Sequencer {
             outcomes.push(Some(outcome));
         }
         transaction.include(ids.seal());
-        let is_first = self.state.head().epoch != epoch;
-        if is_first {
+        if self.state.head().epoch != epoch {
             transaction.migrate();
         }
 
@@ -134,7 +133,7 @@ impl Sequencer {
             observation: self.clocks.observation(),
             collected: self.garbage.collected(),
             erased: self.garbage.erasure.erased(),
-            is_forced: is_first,
+            is_forced: std::mem::take(&mut self.must_write),
         };
         let stamped_until = tick.observation.stamped_until;
         transaction.tick_if_due(tick, &self.settings);

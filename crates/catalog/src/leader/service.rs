@@ -329,7 +329,8 @@ impl Leader {
             commits_per_second: self.commits.lock().per_second(self.clocks.uptime()),
             holder: self.leadership.holder,
             term: self.epochs.own_id,
-            ticket: Some((self.epochs.own_id >> 32) + self.heartbeats.fetch_add(1, Relaxed)),
+            ticket: (state.head().epoch == self.epochs.own_id)
+                .then(|| (self.epochs.own_id >> 32) + self.heartbeats.fetch_add(1, Relaxed)),
             date: host.freezes().bucket_time(host.now()).unwrap_or(0),
             running: (self.leadership.running).map_or(Duration::ZERO, |it| it.read(host.now())),
             is_read_only: self.leadership.is_read_only(),

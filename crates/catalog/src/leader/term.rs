@@ -136,10 +136,10 @@ pub async fn lead(
             reading,
             was_following,
         ));
-        // No leader wrote a recovery's version.
-        if state.head().epoch != 0 {
-            copies.take_over(&state);
-        }
+        let is_copied = copies.end_at(state.head());
+        let is_recovered = state.head().epoch == 0;
+        let owes_a_copy = !is_recovered && copies.take_over(&state);
+        let is_older = state.head().level < Level::OLDEST_WRITTEN;
         let may_be_restored = (is_cold || !was_following) && state.version() > Version(0);
         let (wall_clock, epoch) = (context.host.wall_clock(), watermark.epochs.own_id);
         let mut sequencer = Sequencer {
@@ -157,6 +157,8 @@ pub async fn lead(
             has_logged_files: !logged.is_empty(),
             settings: context.settings,
             has_more_to_expire: false,
+            // So that every file from now on is newer than a copy made while no node ran.
+            must_write: is_cold || !is_copied || is_recovered || owes_a_copy || is_older,
         };
         // Publishes the state.
         let again = again.into_iter().map(Prepared::again);

@@ -3,7 +3,7 @@
 use stratum_model::Version;
 use tokio::time::Instant;
 
-use crate::{protocol::Heartbeat, state::Revision};
+use crate::{naming::Ticket, protocol::Heartbeat, state::Revision};
 
 #[derive(Clone, Copy)]
 pub struct Heard {
@@ -27,6 +27,8 @@ pub struct Contact {
     pub takeover: Option<Instant>,
     /// What this node last read from the metadata DB itself, for want of a leader.
     pub leaderless: Option<Heard>,
+    /// The last that a heartbeat had.
+    pub ticket: Option<Ticket>,
     /// The newest version that applied an operation of this node's, under the leader of its heartbeats.
     applied: Option<Revision>,
 }
@@ -51,6 +53,12 @@ impl Contact {
         let applied = (self.applied)
             .filter(|it| self.failing_since.is_none() && it.epoch == term && it.version > version);
         Some(applied.unwrap_or(Revision { version, epoch }))
+    }
+
+    /// That revision, if this node has a ticket for it.
+    pub fn to_name(&self) -> Option<(Revision, Ticket)> {
+        let (revision, ticket) = (self.revision()?, self.ticket?);
+        (revision.epoch == ticket.epoch).then_some((revision, ticket))
     }
 
     /// No lower than any that [`Self::revision`] has given under the present leader.

@@ -21,7 +21,7 @@ use crate::{
     error::{CatalogError, Result},
     in_use::InUse,
     leader::{Context, Leader},
-    naming::Names,
+    naming::{Names, Ticket},
     protocol::{Call, FOLLOW_HOLD, Heartbeat, NodeInfo, Reply, Request},
     state::{Level, Revision},
     strain::Strain,
@@ -432,6 +432,7 @@ impl Link {
                 .latest
                 .is_none_or(|latest| latest.heartbeat.version <= heartbeat.version)
             {
+                contact.ticket = Ticket::of(&heartbeat).or(contact.ticket);
                 let before = contact.latest.replace(heard);
                 if before.is_some_and(|it| it.heartbeat.holder != heartbeat.holder) {
                     contact.takeover = Some(heard.answered);

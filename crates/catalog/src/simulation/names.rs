@@ -25,7 +25,12 @@ fn a_leader_gives_tickets_only_for_versions_that_it_wrote() {
                     link.pause().await;
                     continue;
                 };
-                assert_eq!(heard.heartbeat.epoch, heard.heartbeat.term);
+                let has_written = heard.heartbeat.epoch == heard.heartbeat.term;
+                assert_eq!(heard.heartbeat.ticket.is_some(), has_written);
+                if !has_written {
+                    link.pause().await;
+                    continue;
+                }
                 terms.push(heard.heartbeat.term);
                 for member in (0..3).map(|node| cluster.member(node)) {
                     if member.worker.catalog.link.leads() {

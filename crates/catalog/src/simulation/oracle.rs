@@ -384,7 +384,10 @@ impl Oracle {
             );
             if is_sure && !self.may_be_doubled.contains(event) {
                 assert!(copies <= Some(1), "a recovery doubled event {event}");
-                let stamp = newest.get(event).copied().filter(|_| time >= kept_since);
+                // Once its row is purged, only that of an earlier try may be left, which had been dropped.
+                let is_purged = copies.is_none() && self.is_condemned(*event);
+                let stamp =
+                    (newest.get(event).copied()).filter(|_| time >= kept_since && !is_purged);
                 assert!(
                     stamp.is_none_or(|it| it >= time),
                     "event {event} would expire early"

@@ -64,6 +64,7 @@ const ACCIDENTS: [&str; 6] = [
 ];
 
 const RUNS_MAX: usize = 8000;
+const LONG_RUNS_MAX: usize = 640;
 
 fn seeds() -> Range<u64> {
     seeds_or(0..1000)
@@ -249,7 +250,15 @@ fn check_few<F: Future<Output = ()> + Send + 'static>(
     events: &[&str],
 ) {
     let play = |seed| (seed, simulate(seed, story));
-    let runs: Vec<_> = seeds_or(0..40).into_par_iter().map(play).collect();
+    let seeds = seeds_or(0..40);
+    let mut runs: Vec<_> = seeds.clone().into_par_iter().map(play).collect();
+    // The rarest event comes about once in eighty runs.
+    let has_seen = |runs: &[(u64, Run)], event| runs.iter().any(|it| it.1.seen.contains(event));
+    while (40..LONG_RUNS_MAX).contains(&runs.len()) && !events.iter().all(|it| has_seen(&runs, it))
+    {
+        let next = seeds.start + runs.len() as u64;
+        runs.par_extend((next..next + 40).into_par_iter().map(play));
+    }
     assert_all_passed(&runs);
     assert_all_seen(&runs, events);
 }

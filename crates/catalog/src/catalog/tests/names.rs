@@ -85,6 +85,10 @@ async fn equal_tickets_of_two_leaders_give_different_names() {
     catalog.snapshot(None).await.unwrap();
     let name = |_| catalog.new_object(&Tenant::default(), Kind::Data).unwrap();
     let first = name(0);
-    (catalog.link.contact).update(|it| it.latest.as_mut().unwrap().heartbeat.term ^= 1);
+    catalog.link.contact.update(|it| {
+        let mut heartbeat = it.latest.unwrap().heartbeat;
+        heartbeat.term ^= 1;
+        it.ticket = crate::naming::Ticket::of(&heartbeat);
+    });
     assert!((0..1 << 18).map(name).all(|it| it != first));
 }
