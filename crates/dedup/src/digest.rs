@@ -32,6 +32,7 @@ pub(crate) enum Tag {
     Tie = 18,
     Line = 20,
     Key = 30,
+    Loss = 31,
 }
 
 /// Whether a sender has left `value` unset, whichever type it gave it.

@@ -1,18 +1,80 @@
-//! Works out ids from the rows of a data file, for a recovery that has lost their own. Only a record that
-//! names itself gets its id back. Any other is known by its row (`equal_rows`).
+//! Works out ids from the rows of a data file, for a purge, or once they are lost.
+//!
+//! A record that states its time is found by its row (`equal_rows`). Any other has another time at each try, so
+//! only its id can find it. The row of such a record has a value in the column `_name`: those of its ids that
+//! do not follow from its other columns, each as 32 characters of Base64. For a log with a uid that came without
+//! a key, that is none.
 
 use ahash::AHashMap;
+use base64::{Engine, prelude::BASE64_STANDARD_NO_PAD as BASE64};
 use itertools::Itertools;
 use stratum_model::{Log, Nanos, Origin, Signal, Span, Tenant, Value};
 
 use crate::{
-    Id, IdentityBuilder, Ids, RowClass, Shape,
-    digest::Hasher,
+    Cutoff, Id, IdKind, Identity, IdentityBuilder, Ids, Item, Receipt, RowClass, Shape, StoredAs,
+    digest::{Hasher, Tag},
     record_ids::{line, value_of},
 };
 
 /// Far fewer than a request may have ids.
 const RECORDS_PER_SET: usize = 50_000;
+
+/// Its time and its hash. As a multiple of three, it lets each id be encoded by itself.
+const ID_BYTES: usize = 24;
+
+impl Identity {
+    /// Whether any row is to have a `_name`. It needs the same feature level as links.
+    pub fn has_record_names(&self) -> bool {
+        self.has_links && self.ids_for_names().next().is_some()
+    }
+
+    fn ids_for_names(&self) -> impl Iterator<Item = (u32, Id)> {
+        let ties = self.parts.iter().filter(|it| it.is_tie());
+        (self.timeless_names()).chain(ties.map(|it| (it.rows.start, it.id)))
+    }
+
+    /// What each row has in `_name`, given whether it shows a uid.
+    pub fn record_names(
+        &self,
+        shows_uid: impl Iterator<Item = bool>,
+    ) -> impl Iterator<Item = Option<String>> {
+        let mut ids = self.ids_for_names().sorted_unstable().peekable();
+        (0..).zip(shows_uid).map(move |(row, shows_uid)| {
+            let follows =
+                shows_uid && self.rows[row as usize].names_itself && !self.has_idempotency_key;
+            let mut name = None;
+            while let Some((_, Id { time, hash })) = ids.next_if(|it| it.0 == row) {
+                let name = name.get_or_insert_with(String::new);
+                if !follows {
+                    BASE64.encode_string(
+                        [&time.to_be_bytes()[..], &hash.to_be_bytes()].concat(),
+                        name,
+                    );
+                }
+            }
+            name
+        })
+    }
+}
+
+impl Cutoff {
+    /// An id that is stored once the rows of a tenant's logs have given back the ids of this loss. It lasts as
+    /// long as they do.
+    pub fn marker(self, tenant: &Tenant) -> Ids {
+        let words = [self.version.0.into(), self.before as u128];
+        let hash = Hasher::new(tenant, Signal::Logs, None).combine(Tag::Loss, words);
+        let receipt = Receipt {
+            oldest_row: self.before,
+            newest_row: self.before,
+            ..Receipt::default()
+        };
+        let mut ids = Ids::default();
+        ids[IdKind::Request] = [(Id::timeless(0, hash), Some(receipt))]
+            .into_iter()
+            .collect();
+        ids
+    }
+}
 
 /// Takes the rows in the order of their file.
 pub struct StoredRowIds {
@@ -21,6 +83,8 @@ pub struct StoredRowIds {
     builder: IdentityBuilder,
     /// Of each record in the builder.
     classes: Vec<RowClass>,
+    /// Those from the column `_name`.
+    named: Vec<Item>,
     sets: Vec<Ids>,
 }
 
@@ -34,6 +98,7 @@ impl StoredRowIds {
             signal,
             builder: IdentityBuilder::new(tenant, signal, None),
             classes: Vec::new(),
+            named: Vec::new(),
             sets: Vec::new(),
         }
     }
@@ -81,8 +146,36 @@ impl StoredRowIds {
         self.end_record(class);
     }
 
+    /// Adds the ids in the `_name` of a row of this `time`. One that cannot be decoded has none.
+    pub fn add_name(&mut self, name: &str, time: Nanos, class: RowClass) {
+        let mut receipt = Receipt::default().stored_as(StoredAs { time, class });
+        (receipt.oldest_row, receipt.newest_row) = (time, time);
+        for id in BASE64
+            .decode(name)
+            .unwrap_or_default()
+            .as_chunks::<ID_BYTES>()
+            .0
+        {
+            let id = Id {
+                time: i64::from_be_bytes(*id.first_chunk().expect("it is longer")),
+                hash: u128::from_be_bytes(*id.last_chunk().expect("it is longer")),
+            };
+            self.named.push((id, Some(receipt)));
+        }
+        if self.named.len() >= RECORDS_PER_SET {
+            self.end_named_set();
+        }
+    }
+
+    fn end_named_set(&mut self) {
+        if !self.named.is_empty() {
+            self.sets.push_mut(Ids::default())[IdKind::Block] = self.named.drain(..).collect();
+        }
+    }
+
     pub fn finish(mut self) -> Vec<Ids> {
         self.end_set();
+        self.end_named_set();
         self.sets
     }
 

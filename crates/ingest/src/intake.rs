@@ -339,6 +339,7 @@ impl Intake {
         if let Some(mut links) = identity.links() {
             parts = Vec::from_iter(parts.into_iter().map(|it| it.with_links(&mut links)));
         }
+        parts = crate::tombstones::with_names(parts, &identity);
         let part_bytes: usize = parts.iter().map(Rows::memory_bytes).sum();
         // A request that fits at all is let through, if need be with the whole budget to itself.
         let bytes = ((part_bytes + identity.memory_bytes()) * FLUSH_FACTOR).min(memory.bytes_max());

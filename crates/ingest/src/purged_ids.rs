@@ -1,28 +1,36 @@
-//! Gives purged records that state no time their ids back, once ids have been lost.
+//! Gives records that state no time their ids back, once ids have been lost.
 //!
-//! A tombstone is found by its time, and such a record has another at each try. So a purge keeps their ids too.
-//! They may be too many to read for each batch, so they are committed again: once for each purge, loss and process.
+//! A row or a tombstone is found by its time, and such a record has another at each try. So its row has the column
+//! `_name`, and a purge keeps its ids. Those are too many to read for each batch, so they are committed again:
 //!
-//! Invariant: a record without a time is judged only by a look-up that began after that.
+//! 1. The ids of each purge, once for each loss and process.
+//! 2. The ids of the row groups that have a `_name`, among the files that may have lost any. That can take long, so
+//!    it ends with the commit of a *marker*, an id for the tenant and the loss, which spares other processes the work.
+//!    A recovery does the same for the ids that it forgets.
+//!
+//! Invariant: a record without a time is judged only by a look-up that began after both.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use stratum_catalog::{Catalog, CommitOutcome, RowRange};
-use stratum_dedup::{Cutoff, IdHorizon, IdKind, Ids};
-use stratum_format::TombstoneFooter;
+use stratum_catalog::{Catalog, CommitOutcome, Holder, Level, RowRange};
+use stratum_dedup::{Cutoff, IdHorizon, IdKind, Ids, StoredRowIds};
+use stratum_format::{Column, Fixed, Footer, GroupReader, TombstoneFooter};
 use stratum_model::{Entry, Kind, Nanos, ObjectName, Signal, Tenant, TimeRange, Version};
 use stratum_store::{Reads, Store};
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    WriteError,
+    WriteError, add_row_ids,
     flush::ASK_TIMEOUT,
     retry_check::{refusal, unreadable},
 };
 
 /// Each that fails has lost to another ingester, which does the same.
 const ATTEMPTS_MAX: usize = 5;
+/// Most files have no `_name`, and cost only this read.
+const FOOTERS_AT_ONCE_MAX: usize = 16;
 
 pub(crate) struct PurgedIds {
     catalog: Catalog,
@@ -34,8 +42,9 @@ pub(crate) struct PurgedIds {
 struct OfTenant {
     /// The ids of this loss are back for all the purges before this time, since that moment.
     done: Mutex<Option<(Cutoff, Nanos, Instant)>>,
-    /// For each purge, the loss since which its ids were given back. It is locked during the work.
-    purges: tokio::sync::Mutex<HashMap<ObjectName, Cutoff>>,
+    /// For each purge, and each file of an unfinished pass, the loss since which its ids were given back. It is
+    /// locked during the work.
+    objects: tokio::sync::Mutex<HashMap<ObjectName, Cutoff>>,
 }
 
 impl OfTenant {
@@ -62,7 +71,6 @@ impl PurgedIds {
     /// Whether a look-up that was `asked` for at that moment, and had this `horizon`, may have missed any.
     pub fn may_be_missed(&self, tenant: &Tenant, horizon: IdHorizon, asked: Instant) -> bool {
         horizon.lost != Cutoff::default()
-            && horizon.purged_before > 0
             && (self.of(tenant).done_since(horizon)).is_none_or(|it| it > asked)
     }
 
@@ -76,7 +84,7 @@ impl PurgedIds {
         let (catalog, store, own) = (self.catalog.clone(), self.store.clone(), self.of(tenant));
         let tenant = tenant.clone();
         let work = tokio::spawn(async move {
-            let Ok(mut purges) = timeout(limit, own.purges.lock()).await else {
+            let Ok(mut objects) = timeout(limit, own.objects.lock()).await else {
                 return Ok(());
             };
             if own.done_since(horizon).is_some() {
@@ -84,20 +92,37 @@ impl PurgedIds {
             }
             let done = *own.done.lock();
             let lost = done.map_or(horizon.lost, |it| it.0.join(horizon.lost));
+            let marker = Arc::new(lost.marker(&tenant));
+            let needs_rows = catalog.level() >= Level::IDS_IN_ROWS
+                && !catalog.forgotten_ids().is_ok_and(|it| it.covers(lost))
+                && !missing(&marker, catalog.new_holder().of(&tenant), &catalog)
+                    .await?
+                    .is_empty();
             let rows = RowRange {
-                tenant,
+                tenant: tenant.clone(),
                 signal: Signal::Logs,
                 times: TimeRange::until(lost.before).into(),
                 services: Vec::new(),
-                stored_by: Some(Version(0)),
+                stored_by: Some(if needs_rows { lost.version } else { Version(0) }),
             };
-            let files = catalog.files_overlapping(rows, None).await;
-            for purge in files.map_err(WriteError::unavailable)? {
-                if purge.object.kind == Kind::Tombstones && purges.get(&purge.object) != Some(&lost)
-                {
-                    commit_ids_of(&purge, &catalog, &store).await?;
-                    purges.insert(purge.object.clone(), lost);
+            let listed = catalog.files_overlapping(rows, None).await;
+            let mut listed = listed.map_err(WriteError::unavailable)?;
+            listed.retain(|it| objects.get(&it.object) != Some(&lost));
+            let (purges, files): (Vec<_>, Vec<_>) =
+                (listed.into_iter()).partition(|it| it.object.kind == Kind::Tombstones);
+            for purge in purges {
+                commit_ids_of_purge(&purge, &catalog, &store).await?;
+                objects.insert(purge.object.clone(), lost);
+            }
+            if needs_rows {
+                let footers = stream::iter(files).map(|it| footer_of(it, store.clone()));
+                let mut footers = footers.buffer_unordered(FOOTERS_AT_ONCE_MAX).boxed();
+                while let Some(footer) = footers.try_next().await? {
+                    commit_ids_of_rows(&footer, &catalog, &store).await?;
+                    objects.insert(footer.object().clone(), lost);
                 }
+                commit_missing(marker, &tenant, &catalog).await?;
+                objects.retain(|object, _| object.kind == Kind::Tombstones);
             }
             *own.done.lock() = Some((lost, horizon.purged_before, Instant::now()));
             Ok(())
@@ -117,7 +142,58 @@ impl PurgedIds {
     }
 }
 
-async fn commit_ids_of(purge: &Entry, catalog: &Catalog, store: &Store) -> Result<(), WriteError> {
+async fn footer_of(file: Arc<Entry>, store: Store) -> Result<Arc<Footer>, WriteError> {
+    let refuse = |error| refusal(&store, "may have been", &error);
+    let (extents, reads) = ([file.footer], Reads::default());
+    let read = store.read_uncached(&file.object, &extents, &reads).await;
+    let footer = Footer::decode(&file, &read.map_err(refuse)?[0]);
+    Ok(Arc::new(
+        footer.map_err(|it| refuse(unreadable(&file.object, it)))?,
+    ))
+}
+
+/// It has one row group in memory at a time.
+async fn commit_ids_of_rows(
+    footer: &Arc<Footer>,
+    catalog: &Catalog,
+    store: &Store,
+) -> Result<(), WriteError> {
+    let (file, refuse) = (footer.object(), |error| {
+        refusal(store, "may have been", &error)
+    });
+    let has_names = |group: &usize| footer.may_have(*group, &Column::Fixed(Fixed::RecordName));
+    for group in Vec::from_iter((0..footer.groups().len()).filter(has_names)) {
+        let (extents, reads) = (
+            footer.extents(group, &Footer::all_columns(Signal::Logs)),
+            Reads::default(),
+        );
+        let read = store.read_uncached(file, &extents, &reads).await;
+        let mut reader = GroupReader::new(footer.clone(), group);
+        reader.supply(std::iter::zip(extents, read.map_err(refuse)?));
+        let mut ids = StoredRowIds::new(&file.tenant, Signal::Logs);
+        let hash = move || {
+            let rows = reader.whole_rows(Signal::Logs)?;
+            let named = rows.iter().filter(|it| it.record_name().is_some());
+            named.for_each(|row| add_row_ids(&mut ids, row));
+            Ok(ids.finish())
+        };
+        let sets = tokio::task::spawn_blocking(hash)
+            .await
+            .map_err(WriteError::unavailable)?;
+        for mut ids in sets.map_err(|it| refuse(unreadable(file, it)))? {
+            // Those records state their times, by which their rows are found.
+            ids[IdKind::Record] = Default::default();
+            commit_missing(Arc::new(ids), &file.tenant, catalog).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn commit_ids_of_purge(
+    purge: &Entry,
+    catalog: &Catalog,
+    store: &Store,
+) -> Result<(), WriteError> {
     let refuse = |error| refusal(store, "may have been", &error);
     let read = async |extent| {
         let (extents, reads) = ([extent], Reads::default());
@@ -135,6 +211,15 @@ async fn commit_ids_of(purge: &Entry, catalog: &Catalog, store: &Store) -> Resul
     Ok(())
 }
 
+async fn missing(ids: &Arc<Ids>, holder: Holder, catalog: &Catalog) -> Result<Ids, WriteError> {
+    let known = catalog.hold(holder, ids.clone(), ASK_TIMEOUT).await;
+    let stored = known.map_err(WriteError::unavailable)?.stored;
+    Ok(Ids::from_fn(|kind| {
+        let items = ids[kind].iter();
+        items.filter(|it| !stored[kind].contains(it.0)).collect()
+    }))
+}
+
 async fn commit_missing(
     ids: Arc<Ids>,
     tenant: &Tenant,
@@ -143,14 +228,7 @@ async fn commit_missing(
     let holder = catalog.new_holder().of(tenant);
     for _ in 0..ATTEMPTS_MAX {
         let name = (catalog.new_object(tenant, Kind::Data)).map_err(WriteError::unavailable)?;
-        let known = catalog.hold(holder.clone(), ids.clone(), ASK_TIMEOUT).await;
-        let stored = known.map_err(WriteError::unavailable)?.stored;
-        let missing = Ids::from_fn(|kind| {
-            ids[kind]
-                .iter()
-                .filter(|it| !stored[kind].contains(it.0))
-                .collect()
-        });
+        let missing = missing(&ids, holder.clone(), catalog).await?;
         if missing.is_empty() {
             return Ok(());
         }
@@ -160,6 +238,6 @@ async fn commit_missing(
         }
     }
     Err(WriteError::unavailable(
-        "the ids of purged records are still being restored",
+        "the ids of records without a time are still being restored",
     ))
 }

@@ -1,8 +1,8 @@
 //! Makes the tombstones of rows that are to be purged. `row_finder` takes them for those rows, so a
 //! retry is left out just as if the rows were still stored.
 
-use stratum_dedup::{Fingerprint, Fingerprinter, IdKind, IdSet, RowClass, StoredRowIds};
-use stratum_format::{Restored, Row, Rows, Tombstone, TombstoneWriter};
+use stratum_dedup::{Fingerprint, Fingerprinter, IdKind, IdSet, Identity, RowClass, StoredRowIds};
+use stratum_format::{AttributeMap, Restored, Row, Rows, Tombstone, TombstoneWriter};
 use stratum_model::{Signal, Tenant};
 
 use crate::row_finder::fingerprint;
@@ -29,15 +29,33 @@ pub fn identify(tenant: &Tenant, signal: Signal, row: Row) -> [u8; Tombstone::ID
     identity.map(Fingerprint::to_bytes).unwrap_or_default()
 }
 
-/// Adds the ids of a stored `row`, if it names itself.
+/// Fills the column `_name` in the `parts` of a request, so that [`add_row_ids`] can give their ids back.
+pub(crate) fn with_names(parts: Vec<Rows>, identity: &Identity) -> Vec<Rows> {
+    let shows_uid = |row: Row| {
+        let mut attributes = row.attributes(AttributeMap::Attributes);
+        attributes.any(|(key, value)| {
+            row.key(AttributeMap::Attributes, key) == StoredRowIds::UID_KEY && !value.is_empty()
+        })
+    };
+    if !identity.has_record_names() {
+        return parts;
+    }
+    let uids = Vec::from_iter(parts.iter().flat_map(Rows::iter).map(shows_uid));
+    let mut names = identity.record_names(uids.into_iter());
+    Vec::from_iter(parts.into_iter().map(|it| it.with_names(&mut names)))
+}
+
+/// Adds the ids of a stored `row` that has any of its own.
 pub fn add_row_ids(ids: &mut StoredRowIds, row: Row) {
+    let class = || RowClass::of(row.service(), row.severity().name());
+    if let Some(name) = row.record_name() {
+        ids.add_name(name, row.time(), class());
+    }
     match row.named(StoredRowIds::UID_KEY) {
         Some((origin, Restored::Span(span))) => ids.add_span(&origin, &span),
-        Some((origin, Restored::Log(log))) if StoredRowIds::names_itself(&log) => ids.add_log(
-            &origin,
-            log,
-            RowClass::of(row.service(), row.severity().name()),
-        ),
+        Some((origin, Restored::Log(log))) if StoredRowIds::names_itself(&log) => {
+            ids.add_log(&origin, log, class())
+        }
         _ => {}
     }
 }

@@ -38,7 +38,7 @@ impl Catalog {
 
     /// Covers the ids that recoveries have forgotten. If a file is named by a recovered catalog, this node
     /// has heard of that catalog's.
-    fn forgotten_ids(&self) -> Result<Cutoff> {
+    pub fn forgotten_ids(&self) -> Result<Cutoff> {
         let heartbeat = self.latest()?.heartbeat;
         let newest_row = heartbeat.times_of_lost_ids.map(|it| it.max);
         Ok(Cutoff::through(heartbeat.recovered_as, newest_row))

@@ -289,10 +289,12 @@ async fn so_does_an_ingester_without_a_recovery() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it is back")]
-async fn known_issue_a_purged_record_with_a_key_and_no_time_returns() {
+async fn a_purged_record_with_a_key_and_no_time_stays_purged() {
     let export = logs_of("pay", [log(0, SECRETS[0])]).with_key("one");
-    check_it_stays_purged(async |bed: &Bed| bed.store(&export).await, false).await;
+    let check = |is_recovered| {
+        check_it_stays_purged(async |bed: &Bed| bed.store(&export).await, is_recovered)
+    };
+    tokio::join!(check(false), check(true));
 }
 
 /// Stores one export and purges by each query in turn. Then it recovers beside the `upload` of another, which

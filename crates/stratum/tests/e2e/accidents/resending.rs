@@ -107,19 +107,22 @@ async fn so_they_are_as_soon_as_both_copies_of_their_ids_are_gone() {
     bed.cluster.start_stopped().await.unwrap();
     assert_eq!(counts(&bed).await, [200, 20]);
     send_all(&bed, &exports).await;
-    // Ten have a uid and no time of any kind. Only a recovery, which reads every row, can find those.
-    assert_eq!(counts(&bed).await, [210, 20]);
+    assert_eq!(counts(&bed).await, [200, 20]);
 }
 
 #[tokio::test]
-#[should_panic(expected = "they are doubled")]
-async fn known_issue_without_a_recovery_uids_without_a_time_are_doubled() {
-    let exports = named(11, now());
+async fn records_without_a_time_get_their_ids_back_without_a_recovery() {
+    let mut exports = Vec::from(named(11, now()));
+    exports.push(exports[0].clone().with_key("one"));
     let mut bed = holding(&without(&merged(&Objects::new(), &exports).await, &IDS)).await;
-    bed.cluster.start_stopped().await.unwrap();
-    let before = counts(&bed).await;
-    send_all(&bed, &exports).await;
-    assert_eq!(counts(&bed).await, before, "they are doubled");
+    // The second process finds the marker.
+    for _ in 0..2 {
+        bed.cluster.start_stopped().await.unwrap();
+        let before = counts(&bed).await;
+        send_all(&bed, &exports).await;
+        assert_eq!(counts(&bed).await, before, "they are doubled");
+        stop(&mut bed).await;
+    }
 }
 
 /// Whole requests keep their ids, so these retries are cut otherwise.
