@@ -131,7 +131,7 @@ pub(crate) async fn recover_in(
         for (file, content) in &surviving.only_logged {
             bucket.put(file, content.clone()).await?;
         }
-        let mut rebuilt = Rebuilt::from(&surviving, context, files, decision).await?;
+        let mut rebuilt = Rebuilt::from(&surviving, context, files, level, decision).await?;
         rebuilt.recovery.has_new_settings = surviving.settings().is_none();
         rebuilt.recovery.version = version;
         let now = bucket.now().await?;

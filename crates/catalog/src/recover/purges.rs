@@ -25,7 +25,7 @@ use crate::{
         rewrite::{self, Draft},
     },
     rebuild::{Upload, ids_of},
-    state::{Position, Record, Snapshot, State},
+    state::{Level, Position, Record, Snapshot, State},
 };
 
 impl SurvivingObjects {
@@ -81,7 +81,7 @@ impl Recovery {
     /// Once it has all its files. The flushes `in_question` may never have been committed.
     pub(super) async fn apply_purges(
         &mut self,
-        in_question: &[&Upload],
+        (in_question, level): (&[&Upload], Level),
         surviving: &SurvivingObjects,
         context: &Context,
         files: &dyn DataFiles,
@@ -129,9 +129,12 @@ impl Recovery {
             let known = known
                 .and_then(|it| it.purge_state())
                 .unwrap_or(PurgeState::Running);
-            // A purge is listed only after it is named, so the writer of such an upload knew nothing of it.
+            // A purge is listed some time after it is named, and nothing says when. From level 3 on that does not
+            // matter, since an upload that knew of it has no log that equals a purged one. A foreign file may.
             let lost_try = |origin: &ObjectName| {
-                (lost_tries.get(origin)).filter(|_| origin.began <= object.began)
+                let is_own = level >= Level::PURGES_STOP_EQUAL_LOGS
+                    && !surviving.foreign.present.contains(origin);
+                (lost_tries.get(origin)).filter(|_| is_own || origin.began <= object.began)
             };
             // A record that equals a purged one may have been sent since, and is not to be lost.
             let is_clean = |file: &Entry| {

@@ -45,6 +45,7 @@ impl<'a> Rebuilt<'a> {
         surviving: &'a SurvivingObjects,
         context: &Context,
         files: &dyn DataFiles,
+        level: Level,
         Decision {
             mut plan,
             lost_purges,
@@ -145,7 +146,7 @@ impl<'a> Rebuilt<'a> {
             .await?;
         recovery.add_misplaced(surviving, context, files).await?;
         recovery
-            .apply_purges(&lost_tries, surviving, context, files)
+            .apply_purges((&lost_tries, level), surviving, context, files)
             .await?;
         if !recovery.warnings.is_empty() {
             flushed.keep_only_proven(inventory);

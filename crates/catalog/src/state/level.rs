@@ -32,6 +32,8 @@ impl Level {
     /// `/api/v1/lines` joins stack traces, and reads arrays past an empty one. A node that does neither would store
     /// some of a retry again.
     pub const JOINED_LINES: Self = Self(3);
+    /// No node stores a log without a key that equals a purged one, whatever its neighbours.
+    pub const PURGES_STOP_EQUAL_LOGS: Self = Self(3);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
     pub const NEWEST: Self = Self(3);
 

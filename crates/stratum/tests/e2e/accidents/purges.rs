@@ -388,8 +388,7 @@ async fn so_does_one_when_that_upload_was_named_at_the_version_that_it_searched(
 }
 
 #[tokio::test]
-#[should_panic(expected = "the purged log is back")]
-async fn known_issue_an_upload_that_was_named_while_the_tombstones_were_uploaded_is_kept() {
+async fn a_purge_reaches_an_upload_that_was_named_while_its_tombstones_were_uploaded() {
     let second = (now() - HOUR) / 1_000_000_000 * 1_000_000_000;
     let export = logs_of("pay", [log(second, SECRETS[0])]);
     let start = || Bed::start([node("ingest,query,catalog")]);
