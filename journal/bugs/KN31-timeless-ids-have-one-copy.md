@@ -1,7 +1,7 @@
 # KN31: Retries of logs without a time are doubled if ids are lost
 
-- **State:** partly fixed
-- **Test:** `simulation::registrars::the_ids_of_records_without_a_time_outlast_their_file_and_their_registrar`; open: `accidents::resending::known_issue_without_a_recovery_uids_without_a_time_are_doubled`
+- **State:** fixed, for records that are stored at level 3
+- **Test:** `simulation::registrars::the_ids_of_records_without_a_time_outlast_their_file_and_their_registrar` and `accidents::resending::records_without_a_time_get_their_ids_back_without_a_recovery`
 
 [The journal](../registrars.md#what-it-costs) has it as a cost. For up to 30 s a large commit's ids are only in its file, and no row can stand in for those of logs without a time.
 
@@ -13,3 +13,6 @@
 The id of a pair with one time is not logged, so after the first fault a cut retry can double its other log.
 
 Its receipt now [shows](TI3-a-resend-moves-a-shared-receipt.md) that it has a stamped log, by which it could be picked for the log. That was not built.
+
+## How it ended
+The rows of such records have the column `_name`, and an ingester that meets a loss [commits their ids again](../ids-in-rows.md) before it judges any. Rows from before level 3 still need `stratum recover`.

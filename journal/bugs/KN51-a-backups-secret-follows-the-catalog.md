@@ -1,7 +1,7 @@
 # KN51: A backup's secret can follow the live catalog
 
-- **State:** partly fixed
-- **Test:** `catalog::tests::readers::the_secret_of_a_backup_does_not_open_the_live_catalog`; open: `known_issue_before_an_upgrade_the_secret_of_a_backup_opens_it`
+- **State:** fixed
+- **Test:** `catalog::tests::readers::the_secret_of_a_backup_does_not_open_the_live_catalog`, `nor_does_it_open_that_of_a_folder` and `nor_that_of_a_store_which_was_never_upgraded`
 
 ## How it showed
 [The journal](../node-keys.md) admitted it. Whoever has the cluster's secret, and reaches the peer port, can follow the list of files and read the status. They get no record, and change nothing, except in a store of release 0.1 that was never upgraded.
@@ -22,3 +22,9 @@ A node that cannot write, and has lost the bucket too, cannot follow a leader th
 
 ## What is left
 Nodes of 0.2 send no id, so it is demanded only from feature level 2. A folder's lock has no such id, so the secret still suffices there. A copy that was made with other tools has the lease, until the leader changes.
+
+## How it ended
+[No node writes below level 2 any more](../two-levels.md), so the proof is always demanded, and the shared key never makes a node. A folder's lock now has a random id for each term, as the lease has.
+
+A node of 0.3 that may only read a folder sends no such id, so a new leader does not let it follow. To admit it until level 3 would have kept the hole open until `stratum upgrade`. The manual says to replace such nodes first.
+A copy that was made with other tools still has the lease or the lock, until the leader changes.

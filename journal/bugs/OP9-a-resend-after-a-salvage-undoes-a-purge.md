@@ -1,7 +1,7 @@
 # OP9: A resend after a recovery brings back purged logs that state no time
 
-- **State:** partly fixed
-- **Test:** `accidents::purges::a_recovery_gives_back_the_ids_of_purged_records_without_a_time` and `so_does_an_ingester_without_a_recovery`; open: `known_issue_a_purged_record_with_a_key_and_no_time_returns`
+- **State:** fixed, for records that are stored at level 3
+- **Test:** `accidents::purges::a_recovery_gives_back_the_ids_of_purged_records_without_a_time` and `so_does_an_ingester_without_a_recovery`, and `a_purged_record_with_a_key_and_no_time_stays_purged`
 
 Independent testing purged logs with a uid and no time, lost a file or the ids, recovered, and resent as the manual says. They were all stored again.
 
@@ -20,3 +20,6 @@ To consult the tombstones for each batch was turned down: a purge's ids take up 
 The test fails on 0.2.0. The outside script failed before and holds now.
 
 The second test was seen to fail without its fix.
+
+## How it ended
+The row of such a record now has [its ids in the column `_name`](../ids-in-rows.md), so a purge keeps them as it does those of uids. Rows from before level 3, and purges of 0.2.0, have none. That ends with one retention. To hash each resent log with every stamp of its service's tombstones was turned down again, for the same cost.

@@ -1,0 +1,33 @@
+# Giving records without a time their ids back
+
+## The problem
+
+Where ids are lost, a retry is compared with the stored rows and the tombstones of its time. A record that states no time has another at each try, so only its id can find it. A recovery and a purge could work that id out from the row of a log with a uid. They could not for a record that came under a key, or that is known by its place ([OP9](bugs/OP9-a-resend-after-a-salvage-undoes-a-purge.md)). And without a recovery nobody read the rows at all ([KN31](bugs/KN31-timeless-ids-have-one-copy.md)).
+
+## What the column holds
+
+The bytes are computed, not measured. An id has a hash of 16 random bytes, and a time that its neighbours share.
+
+| `_name` holds | bytes for a line with a uid | for a keyed line | |
+|---|--:|--:|---|
+| Every such id | 16 | 16 | Reading them back needs four narrow columns. But every line of `stratum ingest` and every document with an `_id` would pay for an id that its uid gives |
+| Only the ids that the row cannot give, and otherwise NULL | 0 | 16 | A footer then cannot tell which row groups have a record without a time, so all rows with a uid must be read. With the supplied Collector that is every row |
+| **Those, and otherwise an empty text** | about 0 | 16 | Chosen. The footer names the row groups |
+
+It is text, in Base64. An id is 24 bytes and a row may have several, so a column of 16 raw bytes would not do. zstd takes the slack out of Base64.
+
+## Who reads them back
+
+| option | |
+|---|---|
+| A compactor, as first designed | It needs a job in the catalog and a way to tell ingesters that it is done. A cluster without a compactor would wait for ever |
+| Look each uid up in the index of tokens | Only uids that look like ids are in it, and no keyed id is |
+| **The ingester that meets the loss** | Chosen. It already does so for the ids of purges, and already makes the right writes wait |
+
+The work must not be repeated by every process for a whole retention. So it ends with the commit of one more id, a hash of the tenant and the loss. That needs no new kind of state, and expires with the rows.
+
+## What it costs, and what is left
+
+- After a loss, a tenant's writes without a time wait until one footer has been read for each file that is older than the loss, and every row group with a `_name`. They get a 503 if that outlasts their request. Other writes do not wait. In a large store of such records this can take hours, and it has not been measured there. Ingesters that begin at once each do all of it.
+- A loss is known only by its newest version and row. So a second loss that lies within a first one starts no second pass.
+- Rows from before level 3 have no `_name`. That ends with one retention.
