@@ -31,3 +31,7 @@ The work must not be repeated by every process for a whole retention. So it ends
 - After a loss, a tenant's writes without a time wait until one footer has been read for each file that is older than the loss, and every row group with a `_name`. They get a 503 if that outlasts their request. Other writes do not wait. In a large store of such records this can take hours, and it has not been measured there. Ingesters that begin at once each do all of it.
 - A loss is known only by its newest version and row. So a second loss that lies within a first one starts no second pass.
 - Rows from before level 3 have no `_name`. That ends with one retention.
+
+## The recovery keeps its own count
+
+The plan was for a recovery to decide by the same function as a flush, and so to delete `file_ids/held_rows.rs` and the ledger. That was not built. The function needs the stored copies of each record, by fingerprint. A recovery compares uploads by their ids alone, and reads rows only in doubt, through `DataFiles`. It also lets the try with the latest stamp keep a row, which no flush has to do. So the fallback of the design holds: the two files stay, for recoveries only, and a pair that its block repeats is not trusted there.

@@ -1,7 +1,7 @@
 # KN32: A recovery doubles the last upload of an ingester that was killed
 
 - **State:** partly fixed
-- **Test:** `accidents::salvage::writers::the_upload_of_an_ingester_that_was_killed_is_not_doubled_in_silence`; open: `known_issue_a_recovery_doubles_a_killed_ingesters_upload_if_the_leader_crashed_too`
+- **Test:** `accidents::salvage::writers::the_upload_of_an_ingester_that_was_killed_is_not_doubled_in_silence`; the side that we take: `a_recovery_keeps_and_names_a_killed_ingesters_upload_if_the_leader_crashed_too`
 
 It was known, and independent testing showed it again: ten plain lines became twenty, with exit code 0.
 
@@ -20,3 +20,6 @@ It was still not taken, since two histories that the simulation did not tell apa
 2. U was committed as version 6 and acknowledged. Then all but the Parquet files was restored, from a snapshot of the running store at version 5.
 
 The attempt loses U's logs in the second, and exits with 0. No further object can tell the two apart, since such a restore takes it away too. The second is much rarer, but a double can be purged and a loss cannot be undone. This was reasoned, and not run.
+
+## The exit code under load
+A check that kills every node under load, and then demands that `stratum recover` exits with 0, fails whenever an upload with a log without an identity was under way. That is this case, and 3 is the right answer: with 0 a possible double would be silent.

@@ -1,7 +1,7 @@
 # KN68: If the bucket ignores conditional PUTs, two leaders can write
 
 - **State:** open
-- **Test:** `simulation::two_leaders::known_issue_two_leaders_can_write_while_the_bucket_ignores_conditions`
+- **Test:** `simulation::two_leaders::two_leaders_can_write_while_the_bucket_ignores_conditions`
 
 It is a known limit. No acknowledged record is lost, but the store may need `stratum recover`.
 

@@ -13,3 +13,6 @@ Independent testing removed a rule for a service that had no records. That servi
 To be exact, the leader would have to read footers, or wait for compactors to. Setting the floor only once rows are really removed was turned down: whether an undo brings records back would then depend on the compactors' progress.
 
 The test fails on 0.2.0. The outside script failed before and holds now.
+
+## A second look
+It is still open. Footers alone would not end it: rules of one retention share a floor, so a floor for `level:debug` also covers `level:trace`. Each rule would need to be marked as having dropped nothing, which release 0.3 would not heed. Before each rise of the floor the leader would then have to read the footers of the files that it passes, outside the pure tick. A mask of levels in each entry would spare those reads for rules on levels, but not for rules on services. Neither was built.

@@ -1,7 +1,7 @@
 # TJ3: A recovery purges acknowledged logs that equal purged ones
 
 - **State:** fixed for keys; the rest is proved impossible
-- **Test:** `accidents::purges::a_recovery_spares_equal_logs_that_were_committed_just_after_a_purge` and `a_recovery_spares_an_uncommitted_upload_under_another_key`; open: `known_issue_a_recovery_purges_an_uncommitted_upload_without_a_key`
+- **Test:** `accidents::purges::a_recovery_spares_equal_logs_that_were_committed_just_after_a_purge` and `a_recovery_spares_an_uncommitted_upload_under_another_key`; the side that we take: `a_recovery_purges_an_uncommitted_upload_without_a_key`
 
 ## How it showed
 Independent testing stored 3,000 logs under a second key while a purge searched for their equals. They were acknowledged and spared. A plain `stratum recover` then removed them, and exited with 0. Release 0.2 does too.

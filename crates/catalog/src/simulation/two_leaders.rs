@@ -154,7 +154,7 @@ fn a_write_that_was_on_its_way_overwrites_the_successors() {
 /// The simulated metadata DB fails the run.
 #[test]
 #[should_panic(expected = "a deposed leader overwrote the ledger")]
-fn known_issue_two_leaders_can_write_while_the_bucket_ignores_conditions() {
+fn two_leaders_can_write_while_the_bucket_ignores_conditions() {
     check_with(soon_collected(), 20, |cluster| async move {
         let accident = async {
             cluster.universe.stored.lock().allows_two_writers = false;

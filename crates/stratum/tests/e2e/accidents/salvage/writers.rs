@@ -100,18 +100,16 @@ async fn with_a_killed_ingesters_upload() -> Bed {
     bed
 }
 
+/// Nothing shows that it was not acknowledged.
 #[tokio::test]
-#[should_panic(expected = "the upload is kept beside its retry")]
-async fn known_issue_a_recovery_doubles_a_killed_ingesters_upload_if_the_leader_crashed_too() {
+async fn a_recovery_keeps_and_names_a_killed_ingesters_upload_if_the_leader_crashed_too() {
     let mut bed = with_a_killed_ingesters_upload().await;
     bed.cluster.kill_all();
     lose_all(&bed, "catalog/").await;
-    run(&bed, "recover", &[]).await;
-    assert_eq!(
-        census(bed).await,
-        census_of(2),
-        "the upload is kept beside its retry"
-    );
+    let (code, said) = run(&bed, "recover", &[]).await;
+    assert!(code == 3 && said.contains("nothing shows that"), "{said}");
+    bed.cluster.start_stopped().await.unwrap();
+    assert_eq!(bed.count("logs").await, 4);
 }
 
 /// After a clean stop the leader's word shows that it was never committed. After a crash the exit code warns.
