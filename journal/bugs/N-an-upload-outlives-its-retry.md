@@ -1,7 +1,7 @@
 # N: Without checkpoints, a recovery doubles an upload that has outlived its retry
 
 - **State:** no fix exists
-- **Test:** `accidents::salvage::uploads::an_upload_that_outlived_its_retry_is_kept_once_without_checkpoints`, `rebuild::tests::an_upload_whose_committed_twin_is_deleted_gives_way_if_it_is_marked`, `a_marked_file_keeps_the_rows_that_no_other_has`, `an_upload_that_has_the_last_copy_of_a_record_gives_way_to_no_equal_one`, `a_request_that_gave_way_to_equal_rows_does_not_count_as_stored`, `last_commit::tests`, `rebuild::chain_tests`, `an_upload_that_outlived_its_retry_is_known_by_its_rows` (which failed on 831e09a as a known issue), `an_upload_without_times_is_kept_if_no_id_shows_its_retry`, `an_upload_with_a_uid_gives_way_to_a_merged_retry_that_has_other_rows` (which failed on 79a50df0 as a known issue), `an_upload_without_a_marker_is_kept_beside_equal_rows`
+- **Test:** `accidents::salvage::uploads::an_upload_that_outlived_its_retry_is_kept_once_without_checkpoints`, `rebuild::tests::an_upload_whose_committed_twin_is_deleted_gives_way_if_it_is_marked`, `a_marked_file_keeps_the_rows_that_no_other_has`, `an_upload_that_has_the_last_copy_of_a_record_gives_way_to_no_equal_one`, `a_request_that_gave_way_to_equal_rows_does_not_count_as_stored`, `last_commit::tests`, `rebuild::chain_tests`, `an_upload_that_outlived_its_retry_is_known_by_its_rows` (which failed on 831e09a as a known issue), `an_upload_without_times_gives_way_to_a_merged_row_that_has_its_id`, `an_upload_with_a_uid_gives_way_to_a_merged_retry_that_has_other_rows` (which failed on 79a50df0 as a known issue), `an_upload_without_a_marker_is_kept_beside_equal_rows`
 
 ## How it showed
 In the check from outside, seed 54015. 88 batches of spans and of logs with an identity, written in 7 s of a slow bucket and concurrent retries, were each stored once. 70 s later the catalog, `commits/` and both copies of the checkpoint were lost.

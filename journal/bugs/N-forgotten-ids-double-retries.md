@@ -2,7 +2,7 @@
 
 - **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
 - **Found by:** the random histories of copies, on b6755203. It came of [an earlier fix](RC1-lost-records-are-acknowledged.md)
-- **Test:** `accidents::resending::records_whose_ids_are_lost_are_known_by_their_rows`, `a_backup_whose_ids_are_newer_than_its_files_stores_just_what_it_lacks`, `a_lost_file_costs_the_records_of_later_ones_nothing`, `selection::tests::rows_that_have_lost_their_ids_make_a_retry_by_the_same_rule`. The first three were seen to fail with the server of 831e09a. The limit: `a_log_without_a_time_is_kept_again_once_the_id_of_its_key_is_lost`
+- **Test:** `accidents::resending::records_whose_ids_are_lost_are_known_by_their_rows`, `a_backup_whose_ids_are_newer_than_its_files_stores_just_what_it_lacks`, `a_lost_file_costs_the_records_of_later_ones_nothing`, `selection::tests::rows_that_have_lost_their_ids_make_a_retry_by_the_same_rule`. The first three were seen to fail with the server of 831e09a. The limit: `a_recovery_gives_a_keyed_log_without_a_time_its_id_back`
 
 ## How it showed
 A running store was backed up ten times. Each copy was recovered, and every request was sent again. On 831e09a that doubled 18,740 records in five of the copies, all of which had needed `--keep-all`.

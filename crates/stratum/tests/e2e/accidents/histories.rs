@@ -505,7 +505,7 @@ async fn a_node_that_may_lead_raises_the_format_of_an_older_store() {
     let format = |it: &Vec<u8>| serde_json::from_slice::<Value>(it).unwrap()["format"].take();
     assert_eq!(
         Vec::from_iter(copies.values().map(format)),
-        [json!(4), json!(4)]
+        [json!(6), json!(6)]
     );
 }
 

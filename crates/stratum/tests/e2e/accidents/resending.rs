@@ -463,13 +463,13 @@ async fn logs_that_two_histories_got_in_different_cuts_are_all_kept() {
 
 /// Its row has the time of its first arrival, which the retry does not know.
 #[tokio::test]
-async fn a_log_without_a_time_is_kept_again_once_the_id_of_its_key_is_lost() {
+async fn a_recovery_gives_a_keyed_log_without_a_time_its_id_back() {
     let export = [logs_of("shop", [log(0, "paid")]).with_key("first")];
     let mut bed = holding(&without(&merged(&Objects::new(), &export).await, &IDS)).await;
     recover(&bed).await;
     bed.cluster.start_stopped().await.unwrap();
     store_all(&bed, &export).await;
-    assert_eq!(bed.count("logs").await, 2);
+    assert_eq!(bed.count("logs").await, 1);
 }
 
 /// Each history has stored a block with certain times, and the two have one line in common.

@@ -271,12 +271,12 @@ async fn an_upload_that_outlived_its_retry_is_known_by_its_rows() {
     assert_eq!(futures::future::join_all(kept).await, [100, 1]);
 }
 
-/// The merged row has another time, and may be another log.
+/// The merged row has another time, and only its `_name` shows that it is the same log.
 #[tokio::test]
-async fn an_upload_without_times_is_kept_if_no_id_shows_its_retry() {
+async fn an_upload_without_times_gives_way_to_a_merged_row_that_has_its_id() {
     let export = logs_of("shop", [log(0, "paid")]).with_key("first");
     let logs = kept_without_checkpoints_commits_and_ids(&export).await;
-    assert_eq!(logs, 2);
+    assert_eq!(logs, 1);
 }
 
 /// Each try is stamped with the time of its arrival.
