@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::{Either, ready};
 use stratum_catalog::{Catalog, Level, ServiceNote, Trouble};
 use stratum_dedup::IdentityBuilder;
-use stratum_model::{DAY, Signal, Tenant, nanos};
+use stratum_model::{DAY, Rejection, Signal, Tenant, nanos};
 use stratum_store::Store;
 use stratum_telemetry::span;
 use tokio::time::{Instant, timeout};
@@ -199,6 +199,17 @@ impl Ingester {
         envelope: Envelope,
         decode: impl FnOnce(&mut Intake) -> Result<(), WriteError> + Send + 'static,
     ) -> Result<Ack, WriteError> {
+        (self.write_if_limit_holds(memory, envelope, decode, ready(Ok(())))).await
+    }
+
+    /// As [`Self::write`]. If some records were rejected for their service, nothing is stored unless `limit_holds`.
+    pub async fn write_if_limit_holds(
+        &self,
+        memory: Reservation,
+        envelope: Envelope,
+        decode: impl FnOnce(&mut Intake) -> Result<(), WriteError> + Send + 'static,
+        limit_holds: impl Future<Output = Result<(), WriteError>> + Send + 'static,
+    ) -> Result<Ack, WriteError> {
         let ingester = self.clone();
         let write = self.batcher.tasks.spawn(
             async move {
@@ -209,6 +220,9 @@ impl Ingester {
                     .decode(memory, &envelope, decode)
                     .instrument(span!("decode"))
                     .await?;
+                if request.rejections.count(Rejection::Forbidden) > 0 {
+                    limit_holds.await?;
+                }
                 Ok::<_, WriteError>(if RejectionCheck::is_needed(&request) {
                     let tasks = ingester.batcher.tasks.clone();
                     let answer = ingester.answer_once_checked(envelope.tenant, request);

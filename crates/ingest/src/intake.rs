@@ -49,7 +49,11 @@ pub struct Intake {
     /// `None` if it is not to be refused for who sent it.
     pub(crate) sender: Option<Sender>,
     is_allowed: Option<ServiceTest>,
+    /// What that says of the current resource.
+    is_resource_allowed: Option<bool>,
     rejects_forbidden_singly: bool,
+    /// The first that was rejected so.
+    forbidden_service: Option<String>,
     parts: Vec<Rows>,
     memory: Reservation,
     part_bytes: usize,
@@ -118,7 +122,9 @@ impl Intake {
             cpu_limit: CpuLimit::for_decoding(),
             sender: None,
             is_allowed: None,
-            rejects_forbidden_singly: false,
+            is_resource_allowed: None,
+            rejects_forbidden_singly: true,
+            forbidden_service: None,
             parts: Vec::new(),
             memory,
             part_bytes: 0,
@@ -127,26 +133,51 @@ impl Intake {
         }
     }
 
-    /// A record of any other service then fails the whole request.
+    /// A record of any other service is then counted as rejected, and the others are stored.
     pub fn allow_only(&mut self, services: impl Fn(&str) -> bool + Send + 'static) {
         self.is_allowed = Some(Box::new(services));
     }
 
-    /// For a sender that cannot take a record out of its request. A log of a service that is not
-    /// allowed is then counted as rejected, and the others are stored.
-    pub fn reject_forbidden_services_singly(&mut self) {
-        self.rejects_forbidden_singly = true;
+    /// For a sender that keeps such records and sends the others again: one of them fails the whole request.
+    pub fn refuse_forbidden_services_whole(&mut self) {
+        self.rejects_forbidden_singly = false;
     }
 
-    /// Counts such a rejection. It comes before the log has an identity, since a receipt can tell
-    /// only of rejections by time.
+    /// Fails the request if some records were rejected for their service, and none is left.
+    pub fn require_an_allowed_record(&mut self) -> Result<(), WriteError> {
+        let service = self.forbidden_service.take().filter(|_| !self.has_rows());
+        service.map_or(Ok(()), |it| Err(WriteError::ForbiddenService(it)))
+    }
+
+    /// Counts such a rejection. The record keeps its place in the identity, which so does not depend on the key.
     fn judge_service(&mut self, origin: &Origin) -> Verdict {
-        let test = (self.is_allowed.as_ref()).filter(|_| self.rejects_forbidden_singly);
-        if test.is_some_and(|is_allowed| !is_allowed(&RowsBuilder::service_of(origin))) {
-            self.reject(Rejection::Forbidden);
-            return Err(Rejection::Forbidden);
+        let Some(test) = (self.is_allowed.as_ref()).filter(|_| self.rejects_forbidden_singly)
+        else {
+            return Ok(());
+        };
+        let service = || RowsBuilder::service_of(origin);
+        if *self
+            .is_resource_allowed
+            .get_or_insert_with(|| test(&service()))
+        {
+            return Ok(());
         }
-        Ok(())
+        self.forbidden_service.get_or_insert_with(service);
+        self.reject(Rejection::Forbidden);
+        Err(Rejection::Forbidden)
+    }
+
+    /// Whether a record is stored. One that is not is counted, once.
+    fn judge_record(
+        &mut self,
+        origin: &Origin,
+        time: Nanos,
+        level: impl Fn() -> Option<Level>,
+    ) -> Result<Verdict, WriteError> {
+        if let forbidden @ Err(_) = self.judge_service(origin) {
+            return Ok(forbidden);
+        }
+        Ok((self.judge(time)?).and_then(|()| self.judge_by_rules(time, origin, level)))
     }
 
     /// What would become of the log if it had that time. Nothing is counted.
@@ -183,7 +214,7 @@ impl Intake {
     /// Ends a block: records of one resource that a forwarder keeps together, even if it puts them
     /// into another request. Without this, the request is one block.
     pub fn end_block(&mut self) {
-        (self.builder_has_resource, self.builder_has_scope) = (false, false);
+        self.change_resource_of_rows();
         self.has_block_ended = true;
         self.ended_blocks += 1;
     }
@@ -212,6 +243,7 @@ impl Intake {
 
     /// Must come before a rewritten log whose row has another resource than the last.
     pub fn change_resource_of_rows(&mut self) {
+        self.is_resource_allowed = None;
         (self.builder_has_resource, self.builder_has_scope) = (false, false);
     }
 
@@ -228,9 +260,6 @@ impl Intake {
         log: &mut Log,
         additions: &Additions,
     ) -> Result<(), WriteError> {
-        if self.judge_service(origin).is_err() {
-            return Ok(());
-        }
         let (time, verdict) = self.begin_log(origin, log, additions.level)?;
         self.identity.add_log(origin, log, time, verdict);
         stratum_dedup::strip_line(log);
@@ -249,9 +278,6 @@ impl Intake {
         origin: &Origin,
         mut row: Log,
     ) -> Result<Verdict, WriteError> {
-        if let verdict @ Err(_) = self.judge_service(origin) {
-            return Ok(verdict);
-        }
         let (time, verdict) = self.begin_log(origin, &row, None)?;
         let sent = match sent {
             Sent::Named(name) => stratum_dedup::named_line(name, row.time),
@@ -278,18 +304,13 @@ impl Intake {
         self.unstamped_logs += Nanos::from(stated.is_none());
         self.pace.count(observed.unwrap_or(time));
         let level = || Level::of(log.severity_number, &log.severity_text).or(parsed_level);
-        let verdict = self
-            .judge(time)?
-            .and_then(|()| self.judge_by_rules(time, origin, level));
-        Ok((time, verdict))
+        Ok((time, self.judge_record(origin, time, level)?))
     }
 
     pub fn push_span(&mut self, origin: &Origin, span: &Span) -> Result<(), WriteError> {
         self.give_ids_to_ended_block()?;
         let time = stated(span.start).unwrap_or(0);
-        let verdict = self
-            .judge(time)?
-            .and_then(|()| self.judge_by_rules(time, origin, || None));
+        let verdict = self.judge_record(origin, time, || None)?;
         self.pace.count(time.saturating_add(span.duration_ns));
         self.identity.add_span(origin, span, time, verdict);
         self.push(origin, time, verdict, |builder| builder.push_span(span))

@@ -4,11 +4,11 @@ use std::time::{Duration, Instant};
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt, future::OptionFuture};
 use http::{HeaderMap, StatusCode, request::Parts};
 use stratum_http::{
     Node,
-    access::{Principal, Quota},
+    access::{Principal, Quota, guard::DoubtOfLimit},
     body::EXPORT_TIME_MAX,
     failure::Failure,
     outcome,
@@ -155,16 +155,25 @@ pub async fn export<R: Send + 'static>(
         }
     };
     let (sender, report) = oneshot::channel();
-    let ack = ingester
-        .write(memory, envelope, move |intake| {
-            if services.is_limited() {
-                intake.allow_only(move |service| services.contains(service));
-            }
-            let request = unpack(packing, bytes, &quota, intake)?;
-            sender.send(decoder(request, intake)?).ok();
-            Ok(())
-        })
-        .await?;
+    // Syslog has none, and nobody whom a refusal could tell.
+    let doubt = extensions.get::<DoubtOfLimit>().cloned();
+    let may_refuse = doubt.is_some();
+    let decode = move |intake: &mut Intake| {
+        if services.is_limited() {
+            intake.allow_only(move |service| services.contains(service));
+        }
+        let request = unpack(packing, bytes, &quota, intake)?;
+        sender.send(decoder(request, intake)?).ok();
+        if may_refuse {
+            intake.require_an_allowed_record()?;
+        }
+        Ok(())
+    };
+    let limit_holds = async {
+        let doubt = OptionFuture::from(doubt.map(|it| it.0)).await.flatten();
+        doubt.map_or(Ok(()), |it| Err(WriteError::unavailable(it.message)))
+    };
+    let ack = (ingester.write_if_limit_holds(memory, envelope, decode, limit_holds)).await?;
     if ack.rejections().total() > 0 {
         outcome::log_rejections(extensions, ack.rejections());
     }

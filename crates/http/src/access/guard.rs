@@ -7,6 +7,10 @@ use axum::{
     middleware::Next,
     response::Response,
 };
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared},
+};
 use http::{
     HeaderMap, HeaderValue, StatusCode,
     header::{AUTHORIZATION, COOKIE, WWW_AUTHENTICATE},
@@ -34,6 +38,11 @@ use crate::{
 /// Marks a request that may only read and write, unless it has a key.
 #[derive(Clone)]
 pub struct AdminNeedsKey;
+
+/// Of a write under a limited key: what it gets in place of the refusal of a service, if another node might take
+/// it. Nobody is asked until this is awaited.
+#[derive(Clone)]
+pub struct DoubtOfLimit(pub Shared<BoxFuture<'static, Option<Failure>>>);
 
 pub async fn check(
     State(node): State<Node>,
@@ -78,7 +87,13 @@ pub async fn check(
         entry = node.audit().begin(action, &principal, &request);
     }
     let is_limited_write = policy.kind == Kind::Write && principal.services.is_limited();
-    let limited_write = is_limited_write.then(|| request.headers().clone());
+    let limited_write = is_limited_write.then(|| {
+        let (node, headers) = (node.clone(), request.headers().clone());
+        let doubt = async move { doubt_of_key(&node, &headers).await };
+        let doubt = doubt.boxed().shared();
+        request.extensions_mut().insert(DoubtOfLimit(doubt.clone()));
+        (doubt, request.headers().clone())
+    });
     let admitted = admit(principal, policy.kind, &mut request);
     if let Some(entry) = entry {
         if admitted.is_ok() {
@@ -92,9 +107,9 @@ pub async fn check(
         Err(failure) => return refuse(&node, policy, failure, request).await,
     };
     // Only the handler has seen the records' services.
-    if let Some(headers) = limited_write
+    if let Some((doubt, headers)) = limited_write
         && status_of(&response) == StatusCode::FORBIDDEN
-        && let Some(doubt) = doubt_of_key(&node, &headers).await
+        && let Some(doubt) = doubt.await
     {
         return (policy.refuse)(doubt, &headers);
     }

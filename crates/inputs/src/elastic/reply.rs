@@ -103,11 +103,14 @@ fn chunk(Reply { items, errors, .. }: &Reply, numbers: Range<usize>) -> String {
                 r#"{comma}{{"{action}":{{"status":201,"result":"created"}}}}"#
             ),
             Some(fault) => {
-                let error =
-                    json!({ "type": "illegal_argument_exception", "reason": fault.reason() });
+                let (status, kind) = match fault {
+                    Fault::Rejected(Rejection::Forbidden) => (403, "security_exception"),
+                    _ => (400, "illegal_argument_exception"),
+                };
+                let error = json!({ "type": kind, "reason": fault.reason() });
                 write!(
                     reply,
-                    r#"{comma}{{"{action}":{{"status":400,"error":{error}}}}}"#
+                    r#"{comma}{{"{action}":{{"status":{status},"error":{error}}}}}"#
                 )
             }
         };

@@ -31,11 +31,14 @@ pub struct Options {
     pub parses: bool,
     /// Its sender is a forwarder, which has acknowledged the records and could only drop what is refused.
     pub is_acknowledged: bool,
+    /// Its sender sets aside the records that its key may not write, once a 403 tells it of them.
+    pub keeps_forbidden: bool,
 }
 
 impl Options {
     pub fn of(headers: &HeaderMap) -> Self {
         Self {
+            keeps_forbidden: false,
             parses: parsing::is_wanted(headers),
             is_acknowledged: header(headers, "stratum-acknowledged").eq_ignore_ascii_case("true"),
         }
@@ -88,6 +91,9 @@ fn decode(
         }
     }
     intake.hold_buffers(held_bytes)?;
+    if options.keeps_forbidden {
+        intake.refuse_forbidden_services_whole();
+    }
     let (mut logs, mut resource) = (0, OnceCell::new());
     protobuf::decode(signal, &request, |decoded| {
         match decoded {

@@ -102,6 +102,7 @@ pub async fn handle(
     let mut options = decode::Options::of(&head.headers);
     // The loader has parsed its lines.
     options.parses &= head.uri.path() != LINES_PATH;
+    options.keeps_forbidden = head.uri.path() == LINES_PATH;
     let input = encoding.clone().and_then(|encoding| {
         Ok((
             Packing::of_http(&head.headers)?,

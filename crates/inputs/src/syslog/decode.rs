@@ -24,7 +24,6 @@ const CALENDAR: Calendar = Calendar {
 
 /// Every try of these `frames` has the same `key`.
 pub fn decode(frames: &[Frame], key: &str, intake: &mut Intake) -> Result<(), WriteError> {
-    intake.reject_forbidden_services_singly();
     let (mut writer, names) = (Writer::new(intake), LineNames::of(key, &[]));
     writer.stamps_refused_times = true;
     for (number, frame) in frames.iter().enumerate() {

@@ -39,7 +39,7 @@ promises! {
     RoundBounds: "Rounding only widens a range, to multiples of 10 s, by at most a sixtieth of it or 10 s at each end.",
     EveryInput: "Lines, documents, Loki's entries and logs with a uid are stored whole and once, and stay until they are purged.",
     ExactPanels: "A search that many ask at once, again and again, rounded or not, is fresh and exact each time.",
-    SomeServices: "A key for some services reads exactly their records, and stores nothing of a request that has others.",
+    SomeServices: "A key for some services reads exactly their records, and stores exactly theirs of a request that has others, which the reply counts.",
     Isolated: "A tenant's answers hold all of its own data, and no row, name or count of another's.",
     KeysHold: "No key or a wrong one is a 401, and a missing scope a 403.",
     PartialOnRequest: "An answer is partial only if that was allowed, and even then holds nothing false.",

@@ -80,6 +80,15 @@ impl Shipment {
     pub fn records(&self) -> impl Iterator<Item = Record<'_>> {
         (0..self.records).map(|number| Record { of: self, number })
     }
+
+    /// Those that its key may write.
+    pub fn allowed(&self) -> impl Iterator<Item = Record<'_>> {
+        (self.records()).filter(|it| !self.is_forbidden || it.service().starts_with("pay-"))
+    }
+
+    pub fn allowed_count(&self) -> u64 {
+        self.allowed().count() as u64
+    }
 }
 
 #[derive(Clone, Copy)]

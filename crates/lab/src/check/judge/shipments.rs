@@ -35,7 +35,7 @@ impl Life {
     /// From whether a snapshot of that time must hold all of it, to whether it may hold any.
     fn presence(&self, during: &Range<Moment>) -> RangeInclusive<bool> {
         let must = self.acked < during.start && during.end < self.endangered;
-        must..=(self.made < during.end && during.start < self.purged && !self.shipment.is_forbidden)
+        must..=(self.made < during.end && during.start < self.purged)
     }
 }
 
@@ -114,18 +114,16 @@ impl<'a> Judge<'a> {
         match event {
             Shipping::Tried { id, outcome, .. } => {
                 let shipment = &self.lives[id].shipment;
-                let (promise, is_right) = match (shipment.is_forbidden, outcome) {
-                    (true, Outcome::Dropped(reply)) => {
-                        (Promise::SomeServices, reply.starts_with("403"))
+                let is_right = match outcome {
+                    Outcome::Acked { rejected, .. } => {
+                        *rejected == shipment.records - shipment.allowed_count()
                     }
-                    (true, _) => (
-                        Promise::SomeServices,
-                        !matches!(outcome, Outcome::Acked { .. }),
-                    ),
-                    (false, _) => (
-                        Promise::RetryableRefusal,
-                        !matches!(outcome, Outcome::Dropped(_)),
-                    ),
+                    Outcome::Dropped(_) => false,
+                    Outcome::Refused(_) | Outcome::Silence(_) => true,
+                };
+                let promise = match shipment.is_forbidden {
+                    true => Promise::SomeServices,
+                    false => Promise::RetryableRefusal,
                 };
                 expect_no(promise, (!is_right).then(|| format!("{shipment:?}")), event);
             }
@@ -191,7 +189,7 @@ impl<'a> Judge<'a> {
             if is_safe && resent.contains(&life.shipment.id) {
                 (must, may) = (true, true);
             }
-            let (found, all) = (census.get(&life.host), life.shipment.records);
+            let (found, all) = (census.get(&life.host), life.shipment.allowed_count());
             let is_right = match found {
                 None => !must,
                 Some(found) => may && (*found == all || *found < all && !is_safe),
@@ -223,9 +221,12 @@ impl<'a> Judge<'a> {
             let (mut must, mut may) = life.presence(&during).into_inner();
             if let Some(census) = census.filter(|_| must != may) {
                 let found = census.get(&life.host);
-                (must, may) = (found == Some(&life.shipment.records), found.is_some());
+                (must, may) = (
+                    found == Some(&life.shipment.allowed_count()),
+                    found.is_some(),
+                );
             }
-            let records = life.shipment.records().filter(|_| may);
+            let records = life.shipment.allowed().filter(|_| may);
             for (group, count) in records.filter_map(|record| share(record, showing)) {
                 let [least, _, most] = groups.entry(group).or_default();
                 *least += count * u64::from(must);

@@ -21,6 +21,8 @@ use crate::client::Client;
 /// An older one might be too old for a mistaken retention of an hour.
 const RESENT_AGE_NS_MAX: i64 = 2700 * SECOND_NS;
 
+const FORBIDDEN: &str = "of a service that the key may not write";
+
 fn attribute(key: &str, value: impl ToString) -> Value {
     json!({ "key": key, "value": { "stringValue": value.to_string() } })
 }
@@ -103,23 +105,41 @@ impl Shipment {
         };
         match (reply.await, self.input) {
             (Err(error), _) => Outcome::Silence(error.to_string()),
-            (Ok((200 | 204, text)), _) => {
-                let body: Value = serde_json::from_str(&text).unwrap_or_default();
-                let left_some_out = body["errors"] == true
-                    || body["rejected"].as_u64() > Some(0)
-                    || body["partialSuccess"]["errorMessage"].is_string();
-                match left_some_out {
-                    true => Outcome::Dropped(format!("{text:.500}")),
-                    false => Outcome::Acked {
-                        rejected: 0,
-                        reason: String::new(),
-                    },
-                }
-            }
+            (Ok((200 | 204, text)), _) => outcome_of(&text),
+            (Ok((400, text)), Input::Loki) if text.contains(FORBIDDEN) => outcome_of(&text),
             (Ok((429, text)), Input::Bulk) => Outcome::Refused(text),
             (Ok((503, text)), input) if input != Input::Bulk => Outcome::Refused(text),
             (Ok((status, text)), _) => Outcome::Dropped(format!("{status} {text:.500}")),
         }
+    }
+}
+
+/// Of a reply that has stored all but what it counts. To leave a record out for anything but its service is to drop it.
+fn outcome_of(reply: &str) -> Outcome {
+    let body: Value = serde_json::from_str(reply).unwrap_or_default();
+    let items = body["items"].as_array().into_iter().flatten();
+    let failed = (items.map(|it| &it["create"]["status"])).filter(|it| **it != 201);
+    let failed = failed.collect_vec();
+    let said = [
+        &body["partialSuccess"]["errorMessage"],
+        &body["reason"],
+        &body["error"],
+    ];
+    let rejected = match said.into_iter().find_map(Value::as_str) {
+        Some(said) => (said.strip_prefix("records not stored:"))
+            .and_then(|it| it.strip_suffix(FORBIDDEN))
+            .and_then(|it| it.trim().parse().ok()),
+        None if body["rejected"].as_u64() > Some(0) => None,
+        None => (failed.iter().all(|it| **it == 403)
+            && failed.is_empty() != (body["errors"] == true))
+            .then_some(failed.len() as u64),
+    };
+    match rejected {
+        Some(rejected) => Outcome::Acked {
+            rejected,
+            reason: String::new(),
+        },
+        None => Outcome::Dropped(format!("{reply:.500}")),
     }
 }
 

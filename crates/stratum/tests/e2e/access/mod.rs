@@ -4,6 +4,7 @@ mod audit;
 mod browsers;
 mod connections;
 mod floods;
+mod foreign_records;
 mod keys;
 mod limits;
 mod services;

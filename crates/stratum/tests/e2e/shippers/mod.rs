@@ -361,30 +361,6 @@ async fn rsyslog_drops_what_a_proxy_refuses() {
     }
 }
 
-/// No shipper sends a batch again after a 403.
-#[tokio::test]
-#[should_panic(expected = "the allowed document is lost")]
-async fn known_issue_a_foreign_document_costs_a_limited_shipper_its_batch() {
-    let keys = KeyFile::new();
-    let key = keys.add_with("default", "read,write", &["--services", "shop"]);
-    let bed = Bed::start([keys.node("all")]).await;
-    let client = bed.client(0).clone().with_key(&key);
-    let batch =
-        ["shop", "cron"].map(|it| format!("{}\n{{}}\n", json!({ "create": { "_index": it } })));
-    client
-        .post("/_bulk")
-        .body(batch.concat())
-        .send()
-        .await
-        .unwrap();
-    let rows = client.sql("SELECT service FROM logs").await.unwrap().rows;
-    assert_eq!(
-        json!(rows),
-        json!([["shop"]]),
-        "the allowed document is lost"
-    );
-}
-
 #[tokio::test]
 async fn an_index_may_have_the_name_of_a_page_of_the_web_ui() {
     let bed = Bed::single().await;

@@ -111,11 +111,32 @@ fn a_census_must_have_each_shipment_whole_and_once() {
 }
 
 #[test]
-fn only_a_forbidden_shipment_is_dropped() {
+fn a_forbidden_record_fails_alone_and_is_counted() {
     let dropped = || Outcome::Dropped("403 not yours".into());
-    assert_eq!(broken_by([tried(3, dropped())]), []);
-    assert_eq!(broken_by([tried(3, ack())]), [SomeServices]);
-    assert_eq!(broken_by([tried(1, dropped())]), [RetryableRefusal]);
+    let counts_six = || Outcome::Acked {
+        rejected: 6,
+        reason: String::new(),
+    };
+    let stored = |count| {
+        [
+            tried(3, counts_six()),
+            counted(30.0, &[(0, 10), (3, count)]),
+        ]
+    };
+    assert_eq!(broken_by(stored(4)), []);
+    for wrong in [3, 5, 10] {
+        assert_eq!(broken_by(stored(wrong)), [EveryInput]);
+    }
+    assert_eq!(
+        broken_by([tried(3, counts_six()), counted(30.0, &[(0, 10)])]),
+        [EveryInput]
+    );
+    for wrong in [dropped(), ack()] {
+        assert_eq!(broken_by([tried(3, wrong)]), [SomeServices]);
+    }
+    for wrong in [dropped(), counts_six()] {
+        assert_eq!(broken_by([tried(1, wrong)]), [RetryableRefusal]);
+    }
 }
 
 #[test]

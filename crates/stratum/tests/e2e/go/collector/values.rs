@@ -273,3 +273,28 @@ async fn records_wait_in_the_queue_until_the_key_is_mended() {
     };
     eventually("both are stored", stored, |it| *it == 2).await;
 }
+
+#[tokio::test]
+async fn a_service_that_the_key_may_not_write_costs_no_other() {
+    let keys = crate::access::KeyFile::new();
+    let writer = keys.add_with("shop", "write", &["--services", "shop"]);
+    let reader = keys.add("shop", "read");
+    let (bed, mut collector) = (
+        Bed::start([keys.node("all")]).await,
+        Collector::new("otlp_grpc"),
+    );
+    let url = format!("http://{}", bed.cluster.nodes[0].grpc());
+    collector.start(&url, &[("STRATUM_KEY", &writer)]);
+    let logs = ["cron", "shop"].map(|it| logs_of(it, [log(now(), "paid")]));
+    let spans =
+        [(1, "cron"), (2, "shop")].map(|(id, it)| spans_of(it, [span(1, id, "pay", now())]));
+    for [mut both, second] in [logs, spans] {
+        both.body = [both.body, second.body].concat().into();
+        collector.receiver().send(&both).await.unwrap();
+    }
+    let reader = bed.client(0).clone().with_key(&reader);
+    let sql = "SELECT service FROM logs UNION ALL SELECT service FROM spans";
+    let rows = async || reader.sql(sql).await.unwrap().rows;
+    let rows = eventually("the others are stored", rows, |it| it.len() >= 2).await;
+    assert_eq!(json!(rows), json!([["shop"], ["shop"]]));
+}
