@@ -31,6 +31,12 @@ The search is geometric and stops within 1%, so it takes about twelve attempts a
 
 A cut must depend only on the record, since the Collector regroups its retries. So a resource cannot be cut "as far as the batch needs". Nor can it be cut whenever it is large, since its small records fit. Records that need it therefore move to a second copy of their group. The headers are cut once for each group, and to a fixed size, so a thousand records under a resource of 16 MiB do not cost a thousand cuts.
 
+## The smallest node
+
+The first test of 16 MiB used a node of 512 MiB, and a body of one letter. A node of 128 MiB, which has 41 MiB for writes, refused all five shapes of request that were then tried, for good. So the new settings would have lost whole batches that the old ones stored.
+
+Four shapes failed only since decompression set aside ten times the body at once. It now grows by 8 MiB, or by a quarter. The fifth, 205,000 logs of one byte, does not fit. A forwarder is now told to retry such a request, and so keeps it until the node is larger or its requests are smaller. A node of 256 MiB took all five.
+
 ## Still lost
 
 A record that is over 16 MiB once its top-level strings are cut to 1 MiB. The Collector's batcher drops it, and logs that.

@@ -170,6 +170,17 @@ async fn bad_requests_get_their_status_and_store_nothing() {
 }
 
 #[tokio::test]
+async fn a_forwarder_is_told_to_keep_a_request_that_is_too_large() {
+    let node = ready_node().await;
+    for (is_acknowledged, code) in [("false", "8"), ("true", "14")] {
+        let headers = [("stratum-acknowledged", is_acknowledged)];
+        let too_large = framed(false, &vec![0; (64 << 20) + 1]);
+        let reply = send(&node, GRPC_SPANS, &headers, too_large).await;
+        assert_eq!(reply.headers["grpc-status"], code);
+    }
+}
+
+#[tokio::test]
 async fn a_node_that_cannot_serve_asks_for_a_retry() {
     let roleless = AppState::new(Gate::for_this_machine(), String::new);
     roleless.open(

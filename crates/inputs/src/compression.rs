@@ -81,6 +81,10 @@ fn unzstd(input: &[u8], window_log_max: u32) -> Result<impl Read, WriteError> {
     Ok(decoder)
 }
 
+/// Beyond this, output grows by a quarter at a time. Room that is only guessed at counts against `--memory`, and must
+/// not have a small node refuse for good a request that fits.
+const STEP_BYTES_MAX: usize = 8 << 20;
+
 fn read_all(
     mut reader: impl Read,
     input_bytes: usize,
@@ -90,7 +94,8 @@ fn read_all(
     // Telemetry usually shrinks less than this, so one step is the rule.
     let mut step = (input_bytes * 10).max(4096);
     loop {
-        step = step.min(REQUEST_BYTES_MAX + 1 - output.len());
+        let step_max = STEP_BYTES_MAX.max(output.len() / 4);
+        step = step.min(step_max).min(REQUEST_BYTES_MAX + 1 - output.len());
         hold(output.len() + step)?;
         output.reserve_exact(step);
         let read = (&mut reader)
@@ -127,6 +132,19 @@ mod tests {
             }
         }
         out.into()
+    }
+
+    #[test]
+    fn a_request_that_hardly_shrinks_takes_little_more_than_its_size() {
+        let request = Vec::from_iter((0..16 << 20).map(|_| rand::random_range(b'a'..b'q')));
+        for compression in [Compression::Gzip, Compression::Zstd] {
+            let (input, mut held) = (compress(compression, &request), 0);
+            let output = compression.undo(input, |bytes| {
+                held = bytes.max(held);
+                Ok(())
+            });
+            assert!(output.unwrap() == request && held <= 24 << 20, "{held}");
+        }
     }
 
     #[test]

@@ -13,7 +13,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::{Buf, Bytes};
-use http::{HeaderMap, HeaderValue, header::CONTENT_TYPE};
+use http::{HeaderMap, HeaderValue, StatusCode, header::CONTENT_TYPE};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
 use stratum_http::{
@@ -22,6 +22,7 @@ use stratum_http::{
         Principal,
         policy::{Kind, Policy},
     },
+    failure::Failure,
     grpc::refuse,
 };
 use stratum_ingest::WriteError;
@@ -55,11 +56,8 @@ pub async fn call(
 ) -> Response {
     let (head, body) = request.into_parts();
     let compression = export::compression(&head.headers, "grpc-encoding");
-    let decoder = decode::decoder(
-        signal,
-        Encoding::Protobuf,
-        decode::Options::of(&head.headers),
-    );
+    let options = decode::Options::of(&head.headers);
+    let decoder = decode::decoder(signal, Encoding::Protobuf, options);
     let input = compression.map(|compression| {
         (
             Packing {
@@ -72,6 +70,12 @@ pub async fn call(
     let answer = export::export(&node, principal, signal, input, &head, body).await;
     let mut response = match answer {
         Ok(stored) => reply(&decode::protobuf_response(stored)),
+        // A forwarder keeps it, until the node has more memory or the forwarder cuts smaller requests.
+        Err(failure)
+            if options.is_acknowledged && failure.status == StatusCode::PAYLOAD_TOO_LARGE =>
+        {
+            refuse(Failure::new(StatusCode::TOO_MANY_REQUESTS, failure.message).for_export())
+        }
         Err(failure) => refuse(failure.for_export()),
     };
     response.headers_mut().insert(

@@ -21,6 +21,7 @@ fn is_for_writers(path: &str) -> bool {
         "/elasticsearch",
         "/_",
         "/index/_bulk",
+        "/trace/_bulk",
     ];
     starts.iter().any(|it| path.starts_with(it))
 }

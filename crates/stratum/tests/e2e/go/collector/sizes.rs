@@ -12,20 +12,22 @@ const CUT: &str = "logs WHERE attributes['stratum.truncated'] IS NOT NULL";
 
 #[tokio::test]
 async fn the_smallest_node_takes_the_largest_requests() {
-    let small = node("ingest").flag("memory", "512MiB");
+    let small = node("ingest").flag("memory", "128MiB");
     let rig = Rig::before(Bed::start([small, node("query,compact,catalog")]).await).await;
-    let long = "x".repeat(1 << 20);
+    // It hardly shrinks.
+    let long = hex::encode(Vec::from_iter((0..1 << 19).map(|_| rand::random::<u8>())));
     let keys = Vec::from_iter((0..15).map(|it| it.to_string()));
     let wide = LogRecord {
         attributes: attributes(&Vec::from_iter(keys.iter().map(|it| (&**it, &*long)))),
         ..log(now(), "wide")
     };
     let large = [log(now(), &long.repeat(20)), wide].into_iter();
-    let large = large.chain((0..30).map(|it| log(now(), &long[200 + it..])));
-    let short = (0..300_000).map(|_| log(now(), "x"));
-    for request in [logs_of("shop", large), logs_of("shop", short)] {
-        rig.collector.receiver().send(&request).await.unwrap();
-    }
+    let large = large.chain((0..20).map(|it| log(now(), &long[200 + it..])));
+    rig.collector
+        .receiver()
+        .send(&logs_of("shop", large))
+        .await
+        .unwrap();
     let count = async |sql| {
         let answer = rig
             .bed
@@ -37,7 +39,7 @@ async fn the_smallest_node_takes_the_largest_requests() {
     eventually(
         "all are stored",
         async || count("logs").await,
-        |it| *it == Some(json!([[300_032]])),
+        |it| *it == Some(json!([[22]])),
     )
     .await;
     assert_eq!(count(CUT).await, Some(json!([[2]])));
