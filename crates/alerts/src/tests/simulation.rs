@@ -25,9 +25,9 @@ const FAULTS_END: i64 = 1500;
 const END: i64 = 2700;
 /// Each has failed without one of the fixes to merges. A change of timing deals a seed other faults, so `merges` has
 /// most of those cases too.
-const SEEDS_OF_BUGS: [u64; 28] = [
-    67, 104, 138, 157, 174, 281, 425, 438, 463, 500, 619, 927, 930, 940, 989, 1074, 1364, 1578,
-    1649, 1825, 1907, 1919, 1924, 2224, 2474, 2872, 2873, 3156,
+const SEEDS_OF_BUGS: [u64; 29] = [
+    67, 104, 138, 157, 174, 281, 425, 438, 463, 500, 619, 927, 930, 940, 989, 1074, 1348, 1364,
+    1578, 1649, 1825, 1907, 1919, 1924, 2224, 2474, 2872, 2873, 3156,
 ];
 
 #[test]
@@ -254,13 +254,24 @@ fn check_firings(world: &World, seed: u64) {
                 "missed: {context}"
             );
         }
-        for (second, starts) in &starts {
-            let is_held = |it: &&Value| {
+        let is_held = |start: &i64| {
+            starts[start].iter().any(|it| {
                 (managed.get(&it["labels"])).is_some_and(|periods| is_managed(world, periods, it))
+            })
+        };
+        for start in starts.keys() {
+            // Two owners may give one alert two starts, and Alertmanager shows only the earlier.
+            let firing = expected.iter().find(|it| it.contains(start)).unwrap();
+            let covers_it = |end: &Value| {
+                let earlier = second(&end["startsAt"]);
+                (firing.start..*start).contains(&earlier)
+                    && *start < second(&end["endsAt"])
+                    && starts.contains_key(&earlier)
+                    && is_held(&earlier)
             };
             assert!(
-                starts.iter().any(is_held),
-                "not managed {second}: {context}"
+                is_held(start) || own().filter(|it| it["status"] == "resolved").any(covers_it),
+                "not managed {start}: {context}"
             );
         }
     }
