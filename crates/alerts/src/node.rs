@@ -1,7 +1,6 @@
 //! What alerts need from the node that they run on.
 
 use std::collections::{BTreeMap, HashMap};
-
 use std::sync::Arc;
 
 use async_trait::async_trait;

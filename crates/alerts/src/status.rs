@@ -189,8 +189,6 @@ async fn with_states(
         for copy in copies.remove(&path).unwrap_or_default() {
             state.merge(decode(copy.state.get().as_bytes(), &[], now), now);
         }
-        let mut unlisted = RuleState::default();
-        unlisted.resume_at(state.unlisted_evaluated);
         // It is then of a backlog, or a renewal.
         let is_owed = |receiver| {
             state
@@ -201,8 +199,7 @@ async fn with_states(
         };
         let of_no_alert = state.refusals.iter().find(|it| !is_owed(it.0));
         for rule in rules {
-            let own = state.rules.remove(&rule.name);
-            let mut own = own.unwrap_or_else(|| unlisted.clone());
+            let mut own = state.rules.remove(&rule.name).unwrap_or_default();
             if !is_read && own.failure.is_none() {
                 own.fail(
                     &rule,

@@ -1,9 +1,8 @@
 //! The labels of a group, and how its values are spelled in them.
 
+use serde_json::{Value, json};
 use stratum_saved::Labels;
 use stratum_search::GroupValue;
-
-use serde_json::{Value, json};
 
 const VALUE_BYTES_MAX: usize = 256;
 const EMPTY: &str = "(empty)";

@@ -39,7 +39,6 @@ impl State {
             let own = self.receivers.entry(receiver).or_default();
             *own = seen.max(*own);
         }
-        self.unlisted_evaluated = self.unlisted_evaluated.max(theirs.unlisted_evaluated);
         self.refusals.extend(theirs.refusals);
         self.is_damaged |= theirs.is_damaged;
         has_more

@@ -1,6 +1,6 @@
 //! Joins a stored state and the provisional one that stood in for it while it could not be read.
 //!
-//! Only the stored state knows the silent groups, and which windows nobody has evaluated. So evaluating goes on from its
+//! Only the stored state knows the silent groups, and which windows nobody has evaluated. So it goes on from its
 //! last window. But the receivers have since heard the provisional one, and none of that may be said again or taken
 //! back. So the stored state's alerts first get the ends, the labels and the receipts that it has given them.
 //!

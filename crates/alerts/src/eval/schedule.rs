@@ -3,6 +3,7 @@
 //! Invariant: each window up to `evaluated` has had a result, is `deferred`, or was named in a failure.
 
 use std::{collections::BTreeSet, ops::Range};
+
 use stratum_model::{MINUTE, Nanos};
 use stratum_search::format_time;
 

@@ -33,9 +33,6 @@ pub struct State {
     pub receivers: BTreeMap<String, Nanos>,
     /// Those that did not confirm the last request, each with the reason.
     pub refusals: BTreeMap<String, String>,
-    /// Up to this window, a state of level 1 had evaluated the rules that it does not list.
-    #[serde(skip)]
-    pub unlisted_evaluated: Nanos,
     /// It stands in for an object that could not be parsed.
     #[serde(skip)]
     pub is_damaged: bool,

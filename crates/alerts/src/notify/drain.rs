@@ -1,10 +1,11 @@
 //! Sends a receiver the finished alerts that were spilled into the bucket while it refused them.
 
-use object_store::path::Path;
 use std::{
     collections::{HashMap, HashSet},
     time::Duration,
 };
+
+use object_store::path::Path;
 use stratum_model::Nanos;
 use stratum_saved::Labels;
 use tokio::time::Instant;

@@ -5,8 +5,9 @@
 //! Invariant: no end is sent after the start of an alert of the same identity that still fires. A node that is behind
 //! cannot know of another's, so it tells Alertmanager of no end, which would end that one too.
 
-use itertools::Itertools;
 use std::collections::{HashMap, HashSet};
+
+use itertools::Itertools;
 use stratum_model::{MINUTE, Nanos, SECOND};
 
 use super::notifier::{Receiver, ReceiverKind};

@@ -1,4 +1,4 @@
-//! Finds the windows of a long range in which a measure may cross a rule's limit, for a preview that cannot evaluate all.
+//! Finds the windows of a long range in which a measure may cross a rule's limit, where a preview cannot read all.
 //!
 //! Searches by `time()` give each group's measure for each short step. A window's count is the sum of its steps', and
 //! its average lies between theirs. The windows that this finds are then evaluated like any other, so a mistake here

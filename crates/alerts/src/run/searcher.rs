@@ -1,8 +1,9 @@
 //! Runs the searches of some rules, and gives each rule its part of the answer.
 
+use std::{collections::HashMap, sync::Arc};
+
 use futures::TryFutureExt;
 use itertools::Itertools;
-use std::{collections::HashMap, sync::Arc};
 use stratum_model::{HOUR, Nanos, Signal};
 
 use super::{many_groups::Answer, sharing::SharedSearches};

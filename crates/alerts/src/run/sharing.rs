@@ -1,7 +1,7 @@
 //! Runs a search once for all nodes, if the rules that share it have several owners.
 //!
-//! One of those owners is the search's *coordinator*. For the newest window, each asks it the question of all those rules.
-//! It searches once, and keeps the answer for a few seconds.
+//! One of those owners is the search's *coordinator*. For the newest window, each sends it the search of all those
+//! rules. It searches once, and keeps the answer for a few seconds.
 //!
 //! No rule depends on that. A node that gets no answer searches by itself. An answer names its snapshot, so that
 //! whatever it lacks counts as late rows.

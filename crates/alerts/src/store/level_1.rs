@@ -31,7 +31,7 @@ struct OldFields {
     unsent: BTreeMap<String, Vec<Alert>>,
 }
 
-/// Reads a state of any level. If it has no stamp, this node's `receivers` are taken to have all that is not in their queues.
+/// Reads a state of any level. Without a stamp, this node's `receivers` are taken to have all that is not queued.
 pub fn decode(json: &[u8], receivers: &[String], now: Nanos) -> State {
     let decoded = serde_json::from_slice(json).and_then(|state: State| match state.stamp {
         Some(_) => Ok(state),
@@ -83,9 +83,8 @@ fn convert(mut state: State, old: OldFields, receivers: &[String], now: Nanos) -
             }
         }
     }
-    state.unlisted_evaluated = old.evaluated;
     for rule in state.rules.values_mut() {
-        rule.resume_at(old.evaluated);
+        resume_at(rule, old.evaluated);
         for series in &mut rule.series {
             let empty = series.labels.values_mut().filter(|it| it.is_empty());
             empty.for_each(|it| *it = label_value("").into());
@@ -95,11 +94,8 @@ fn convert(mut state: State, old: OldFields, receivers: &[String], now: Nanos) -
     state
 }
 
-impl RuleState {
-    /// Goes on after the last window that a state without a stamp had evaluated, if any.
-    pub fn resume_at(&mut self, evaluated: Nanos) {
-        (self.evaluated, self.is_evaluated) = (evaluated, evaluated != 0);
-    }
+fn resume_at(rule: &mut RuleState, evaluated: Nanos) {
+    (rule.evaluated, rule.is_evaluated) = (evaluated, evaluated != 0);
 }
 
 /// Merges some objects of a tenant into its shards, and then deletes them. Each comes with the names of the rules
@@ -122,61 +118,24 @@ pub async fn migrate(
         };
         paths.push((path, version));
         let mut source = decode(&json, receivers, now);
+        // One without a stamp does not list the rules that have no groups.
+        let old: OldFields = serde_json::from_slice(&json).unwrap_or_default();
         for name in names {
             let rule = source.rules.entry(name).or_default();
             if rule.evaluated == 0 {
-                rule.resume_at(source.unlisted_evaluated);
+                resume_at(rule, old.evaluated);
             }
         }
-        divide(source, tenant, &mut shards, now);
-    }
-    merge_into(objects, shards, receivers, now).await?;
-    let delete = |(path, merged)| async move {
-        // Its last owner may have written it since, and then it is to be merged again.
-        match objects::read(objects, &path).await? {
-            Some((version, _)) if version == merged => objects::delete(objects, &path).await,
-            _ => Ok(()),
+        for (name, rule) in source.rules {
+            let shard = shards.entry(objects::shard_path(tenant, &id_of(&name)));
+            let part = State {
+                rules: [(name, rule)].into(),
+                receivers: source.receivers.clone(),
+                ..State::default()
+            };
+            shard.or_default().merge(part, now);
         }
-    };
-    stream::iter(paths)
-        .map(Ok)
-        .try_for_each_concurrent(REQUESTS_MAX, delete)
-        .await?;
-    outcome
-}
-
-/// Merges one state of level 1 into the shards. A node that has one on its disk does that after writing it, since
-/// no delete is conditional: a migration may be about to delete what it has just written.
-pub async fn forward(
-    objects: &dyn ObjectStore,
-    tenant: &Tenant,
-    source: State,
-    receivers: &[String],
-    now: Nanos,
-) -> Result<(), Unavailable> {
-    let mut shards = BTreeMap::new();
-    divide(source, tenant, &mut shards, now);
-    merge_into(objects, shards, receivers, now).await
-}
-
-fn divide(source: State, tenant: &Tenant, shards: &mut BTreeMap<Path, State>, now: Nanos) {
-    for (name, rule) in source.rules {
-        let shard = shards.entry(objects::shard_path(tenant, &id_of(&name)));
-        let part = State {
-            rules: [(name, rule)].into(),
-            receivers: source.receivers.clone(),
-            ..State::default()
-        };
-        shard.or_default().merge(part, now);
     }
-}
-
-async fn merge_into(
-    objects: &dyn ObjectStore,
-    shards: BTreeMap<Path, State>,
-    receivers: &[String],
-    now: Nanos,
-) -> Result<(), Unavailable> {
     let merge = |(path, mut state): (Path, State)| async move {
         let (version, json) = objects::read(objects, &path).await?.unzip();
         if let Some(json) = json {
@@ -189,5 +148,17 @@ async fn merge_into(
     stream::iter(shards)
         .map(Ok)
         .try_for_each_concurrent(REQUESTS_MAX, merge)
-        .await
+        .await?;
+    let delete = |(path, merged)| async move {
+        // Its last owner may have written it since, and then it is to be merged again.
+        match objects::read(objects, &path).await? {
+            Some((version, _)) if version == merged => objects::delete(objects, &path).await,
+            _ => Ok(()),
+        }
+    };
+    stream::iter(paths)
+        .map(Ok)
+        .try_for_each_concurrent(REQUESTS_MAX, delete)
+        .await?;
+    outcome
 }

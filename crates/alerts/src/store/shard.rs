@@ -335,7 +335,6 @@ impl Held {
             return context.look_again.notify_one();
         }
         let snapshot = context.node.arrivals(None).map(|it| it.snapshot);
-        let evaluated = std::mem::take(&mut self.state.unlisted_evaluated);
         let is_damaged = std::mem::take(&mut self.state.is_damaged);
         let is_whole = self.is_loaded && !assignment.awaits_migration;
         let waited = self.waiting_since.map_or(0, |it| nanos(it.elapsed()));
@@ -352,8 +351,6 @@ impl Held {
                         "its stored state was damaged, so it has forgotten its groups and alerts",
                         now,
                     );
-                } else if state.evaluated == 0 && evaluated > rule.last_due(rule.saved_at) {
-                    state.resume_at(evaluated);
                 }
                 state.snapshot = state.snapshot.or(snapshot);
                 state.follow(rule, now);

@@ -26,7 +26,7 @@ const ALERTS_MAX: usize = 100;
 const OBJECTS_MAX: usize = 64;
 const WRITES_MAX: usize = 16;
 
-/// Moves out some of what the refusing receivers have not heard of at all. Each rule keeps its newest, to show the refusal.
+/// Moves out some of what the refusing receivers have not heard of. Each rule keeps its newest, to show the refusal.
 pub async fn spill(context: &Context, shard: &Shard, now: Nanos) -> Result<(), Unavailable> {
     let refusing = (shard.held.lock().state).out_of_reach(&context.receivers);
     // Only a shard of rules has backlogs.

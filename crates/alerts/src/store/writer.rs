@@ -7,7 +7,7 @@ use stratum_model::Nanos;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
-    level_1::{decode, forward},
+    level_1::decode,
     objects::{self, Unavailable},
     shard::{Context, Held, Shard},
     spill::spill,
@@ -148,10 +148,6 @@ impl Writer<'_> {
                 objects::write(objects, path, json, self.version.as_ref()).await?
             {
                 self.version = Some(version);
-                if objects::is_of_level_1(path) {
-                    let state = held.lock().state.clone();
-                    forward(objects, tenant, state, &self.context.receivers, now).await?;
-                }
                 return Ok(true);
             }
         }

@@ -99,3 +99,23 @@ fn a_group_that_now_has_more_labels_has_not_fallen_silent() {
     let firing = state.firing().map(|it| &it.labels["service"]);
     assert_eq!(Vec::from_iter(firing), ["pay"]);
 }
+
+#[test]
+fn a_state_keeps_the_fields_that_nodes_of_the_last_release_read_and_write() {
+    use crate::eval::state::RuleState;
+
+    let windows = json!([{ "start": 10, "end": 20 }]);
+    let kept = json!({ "edited": 30, "is_judged": true, "unjudged": windows, "put_off": windows });
+    let mut theirs = kept.clone();
+    theirs["gained_after"] = json!([[7, windows]]);
+    theirs["verdicts"] = json!({ "ends": windows[0], "snapshot": 7 });
+    theirs["census"] = json!({ "steps": { "from": 0, "to": 30, "length": 1 }, "counts": [1] });
+    let state: RuleState = serde_json::from_value(theirs).unwrap();
+    assert_eq!(
+        [0, 10, 20, 30].map(|it| state.is_closed(it)),
+        [true, false, true, false]
+    );
+    for (name, value) in kept.as_object().unwrap() {
+        assert_eq!(json!(state)[name], *value);
+    }
+}
