@@ -1,7 +1,7 @@
 # AL23: A restart in an outage leaves the failure alert firing
 
-- **State:** partly fixed; the rest is proved impossible
-- **Test:** `tests::faults::a_failure_that_the_bucket_never_took_is_ended_after_a_restart`
+- **State:** undecidable, and stated in the manual
+- **Test:** `tests::faults::a_failure_that_the_bucket_never_took_is_ended_after_a_restart`, and `a_failure_that_a_lone_node_loses_with_its_disk_ends_only_in_alertmanager` beside it
 
 ## How it showed
 Independent testing of commit 040acfe7. A node raised `StratumRuleFailed` in an outage and was killed. Nobody ever ended that alert.
@@ -23,3 +23,6 @@ None.
 The test passes. It was written with the fix, and was not run without it. The outside script was reported broken on 040acfe7, and was seen to hold afterwards.
 
 It first failed three times, because of AL3's fix: a failure that ended a moment after it was sent was held in Alertmanager for a minute, as a late alert is. The failure of an outage no longer has that minimum.
+
+## Outcome
+The expected failure now asserts what the manual says.

@@ -1,7 +1,7 @@
 # CV10: A rule on a misspelt field says `ok`
 
-- **State:** partly fixed; the rest is proved impossible
-- **Test:** `tests::judging::a_rule_that_has_no_value_to_judge_shows_that`
+- **State:** undecidable, and stated in the manual
+- **Test:** `tests::evaluation::a_misspelt_field_is_no_data_and_pages_only_a_rule_that_asks_for_that`
 
 ## How it showed
 A reading of the manual against its promises. A rule whose measure never has a value looked like a healthy one.
@@ -21,3 +21,6 @@ None.
 
 ## Checks
 The test passes. It was written with the fix, and was not run without it. There is no outside script.
+
+## Outcome
+The expected failure now asserts what the manual says.

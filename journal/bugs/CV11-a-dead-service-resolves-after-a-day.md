@@ -1,7 +1,7 @@
 # CV11: A service that stays dead resolves after a day
 
-- **State:** partly fixed
-- **Test:** `tests::judging::a_service_that_falls_silent_fires_until_it_is_back`, and `the_groups_of_a_service_that_stays_dead_are_never_forgotten` beside it
+- **State:** fixed. That alerts lapse without a query node is no bug
+- **Test:** `tests::evaluation::a_service_that_falls_silent_fires_until_it_is_back`, and `tests::delivery::an_alert_lapses_in_alertmanager_after_ten_minutes_without_a_query_node`
 
 ## How it showed
 A reading of the manual against its promises. Its alert ended, though its cause had not. Without receivers, rules told nobody and did not say so.
@@ -22,3 +22,6 @@ A retired service must be excluded from such rules.
 
 ## Checks
 The test passes. It was written with the fix, and was not run without it. There is no outside script.
+
+## Outcome
+Prometheus's alerts lapse too, and `StratumNodeDown` covers it. The expected failure now asserts the lapse, and that the alert returns with a node.

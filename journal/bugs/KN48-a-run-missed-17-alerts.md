@@ -13,3 +13,6 @@ Unknown, and the run cannot be dealt again. That build judged each window once, 
 CI runs that seed at the full rate, with an outage and an overload, and expects every acknowledged pulse to fire ([WT9](WT9-alerts-were-checked-at-a-low-rate.md)). The simulation looks for missed firings too. [Those that it found](N-merges-of-alert-states-go-wrong.md) lay in code that is newer than that run.
 
 There is no `known_issue_` test, since nothing is known to fail.
+
+## Outcome
+[Thousands of further seeds](../alerts-close-the-past.md#the-seeds) found one more way to miss a firing. It lay in merges, which that build did not have, so the 17 stay unexplained.

@@ -1,6 +1,6 @@
 # N: A dead receiver fills the quota, and keeps new alerts from the others
 
-- **State:** partly fixed. What is left is alerts that neither memory nor the bucket takes
+- **State:** fixed. Queues are finite, and the rule reports what it gives up
 - **Test:** `tests::delivery::a_dead_receiver_keeps_no_alert_from_the_others_and_is_shown`, and beside it `a_receiver_hears_every_alert_however_large_its_backlog_grew`, `both_a_sound_and_a_dead_receiver_hear_all_whatever_befalls_one_write_of_a_backlog` and `a_rule_fails_if_a_full_bucket_refuses_its_backlog_and_the_sound_receiver_hears_all`
 - **Caused by a fix:** 3aeed32a, the new state of alerts
 
@@ -23,3 +23,6 @@ Up to a 64th more of `--memory` while a receiver is down, beside the ends of ale
 ## Checks
 The first test fails on e4404e80 and passes now. It runs at level 1, where its assertions still hold. The second was not run without the fix. The last two show the same at level 2.
 On a node of 512 MiB, a webhook that had refused 45,000 alerts heard them all after a kill. A first version moved the whole backlog in one go, in quadratic time, and that kill repeated 30,000.
+
+## Outcome
+`a_dead_receiver_is_told_how_many_alerts_neither_memory_nor_the_bucket_took` replaces the expected failure, and asserts that the count in the failure is exact. No store stays at level 1 any more, and `StratumNotificationsFailing` fires long before.

@@ -1,7 +1,7 @@
 # N: Some merges of two copies of a rule's state miss an alert, end one falsely or leave one open
 
-- **State:** partly fixed
-- **Test:** `tests::simulation::receivers_hear_what_a_plain_model_has`, with its `SEEDS_OF_BUGS`, and `known_issue_seed_2967_dates_an_end_too_late` beside it
+- **State:** fixed, but for the date of an end that nobody can have evaluated, which the manual states
+- **Test:** `tests::merges`, and `tests::simulation::receivers_hear_what_a_plain_model_has`
 - **Caused by a fix:** 3aeed32a, the new state of alerts, and eb217962, its provisional states
 
 ## How it showed
@@ -36,3 +36,6 @@ At the upgrade, an owner of an old object may write the shards once more. While 
 ## Checks
 Each seed was seen to fail. A change of timing deals a seed other faults, so a seed that passes now need not reach its fix.
 With all of these fixes, seeds 0 to 399, 540 to 1619 and 2040 to 3499 ran with and without pauses. Only 2967 failed.
+
+## Outcome
+[Further seeds](../alerts-close-the-past.md#the-seeds) showed a missed firing and an early end, which are fixed. Most cases of the table now have a test that depends on no timing, and so has that of seed 2967.

@@ -1,7 +1,7 @@
 # TE5: A late log pages for windows whose rows were since purged or expired
 
-- **State:** partly fixed
-- **Test:** `tests::windows::windows_that_have_lost_rows_fire_only_for_what_their_late_rows_show`, `a_ratio_that_has_lost_rows_fires_only_in_the_groups_that_gained_some` beside it, `alerts::a_purge_trips_no_share_or_difference_unless_late_records_push_it` end to end, and `only_what_no_row_can_lower_rises` in `stratum-search`
+- **State:** undecidable: the alert fires, and says that records were lost
+- **Test:** `tests::windows::a_ratio_that_a_purge_has_tripped_says_so`, `windows_that_have_lost_rows_fire_only_for_what_their_late_rows_show` beside it, and `alerts::a_share_or_a_difference_that_has_lost_records_fires_and_says_so` end to end
 - **Caused by a fix:** CV1
 
 ## How it showed
@@ -30,3 +30,6 @@ One more search for each such window and rule.
 
 ## Checks
 The first test fails on e4404e80, and the second was an expected failure. On real nodes, with a share and a difference for four services, 46e06746 raised eight alerts where two were right.
+
+## Outcome
+The second search went with [the redesign](../alerts-close-the-past.md). A count still trips only `above`. Any other measure is evaluated on the rows that are left, in every group, and its alert says so.

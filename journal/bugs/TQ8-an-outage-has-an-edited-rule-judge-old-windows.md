@@ -1,7 +1,7 @@
 # TQ8: After a long outage, an edited rule pages for windows from before the edit
 
-- **State:** partly fixed
-- **Test:** `tests::edits::after_a_long_outage_an_edit_reaches_back_only_to_windows_that_have_gained_rows`, and `known_issue_an_edit_within_a_long_outage_reaches_back` beside it
+- **State:** fixed
+- **Test:** `tests::edits::an_edit_closes_the_past_whatever_outage_and_late_rows_follow`, `an_edit_within_a_long_outage_pages_for_no_old_burst` beside it, and `tests::edit_simulation`
 - **Caused by a fix:** that of CV1
 
 ## How it showed
@@ -25,3 +25,6 @@ One count from the rollups for each edit, and 2 KB of state for as long as those
 
 ## Checks
 The test fails on 9b607ce3.
+
+## Outcome
+[An edit now closes the past](../alerts-close-the-past.md), and the census is gone. Results that a killed owner had not written still count as missed, as the manual says.

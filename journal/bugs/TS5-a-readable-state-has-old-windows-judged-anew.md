@@ -1,7 +1,7 @@
 # TS5: When a rule's state is readable again, an edit has earlier windows judged anew
 
 - **State:** fixed
-- **Test:** `tests::edits::so_it_does_once_a_state_is_readable_again`, and `what_only_the_unreadable_state_could_see_fires_despite_an_edit` beside it
+- **Test:** `tests::edits::an_edit_closes_the_windows_of_a_provisional_state`, and `what_only_the_unreadable_state_could_see_fires_despite_an_edit` beside it
 
 ## How it showed
 Independent testing had the bucket refuse reads under `alerts/`, and restarted the query node. A burst passed a rule, whose limit was then lowered. Once the state was readable, the burst paged.
@@ -19,3 +19,6 @@ None.
 
 ## Checks
 The first test fails on 9b607ce3. The second guards against skipping too much.
+
+## Outcome
+[An edit now closes the past](../alerts-close-the-past.md). A merge takes the closed windows over, so `Verdicts` and its snapshot are gone.

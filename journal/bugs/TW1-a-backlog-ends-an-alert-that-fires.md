@@ -1,6 +1,6 @@
 # TW1: After a restart, a backlog tells a webhook `resolved` for alerts that fire
 
-- **State:** partly fixed: the [known issues](../../docs/known-issues.md) have what is left
+- **State:** fixed
 - **Test:** `tests::delivery::a_backlog_waits_for_the_state_that_says_what_fires_again`
 - **Caused by a fix:** [the backlogs in the bucket](N-a-dead-receiver-blocks-the-others.md)
 
@@ -18,3 +18,6 @@ Backlogs wait while that cannot be read.
 
 ## Checks
 The test fails on 9b607ce3.
+
+## Outcome
+That one end serves for two alerts of a group is no bug: the last word is true, and the manual states it.

@@ -1,7 +1,7 @@
 # TW13: After 20,000 alerts of a rule, late records of earlier windows are not judged
 
-- **State:** partly fixed: the [known issues](../../docs/known-issues.md) have what is left
-- **Test:** `tests::windows::late_records_are_judged_however_many_alerts_a_rule_has_had`
+- **State:** a stated limit, which the rule reports
+- **Test:** `tests::windows::late_records_from_before_a_rules_last_20_000_alerts_fail_it`
 - **Caused by a fix:** that of CV1
 
 ## How it showed
@@ -18,3 +18,6 @@ One more search for each such window. A late record that only prolongs a forgott
 
 ## Checks
 The test fails on 9b607ce3.
+
+## Outcome
+The search of an older snapshot went with [the redesign](../alerts-close-the-past.md). If a window from before the last 20,000 alerts has news, the rule now always fails and names it, and not only after a long outage.

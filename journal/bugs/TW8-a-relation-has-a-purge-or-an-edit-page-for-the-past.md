@@ -1,7 +1,7 @@
 # TW8: With a relation, a purge of spans or an edit pages for past windows
 
-- **State:** partly fixed
-- **Test:** `tests::edits::late_rows_let_an_edit_reach_back_only_in_the_groups_whose_values_they_change`, and for what is left `tests::windows::known_issue_a_purge_of_spans_trips_the_lower_limit_of_a_relation` and `known_issue_a_purge_of_spans_trips_a_negated_relation` beside it
+- **State:** fixed for edits. For purges it is undecidable: the alert fires, and says that records were lost
+- **Test:** `tests::edits::late_rows_and_spans_reopen_no_window_that_an_edit_has_closed`, `tests::windows::a_relation_that_a_purge_of_spans_takes_below_its_limit_says_so` and `a_negated_relation_that_a_purge_of_spans_trips_says_so`
 - **Caused by a fix:** that of TQ4
 
 ## How it showed
@@ -23,3 +23,6 @@ One more search for each window from before an edit in which something trips.
 
 ## Checks
 The first test fails on 9b607ce3.
+
+## Outcome
+[An edit now closes the past](../alerts-close-the-past.md). A purge or an expiry of spans within a relation's reach adds the caveat to its alerts, and hides none.

@@ -1,7 +1,7 @@
 # UA2: After a long outage, another service's late log has an edited rule page for an old burst
 
-- **State:** open
-- **Test:** `tests::edits::known_issue_another_services_late_log_lets_an_edit_reach_back_after_an_outage`
+- **State:** fixed
+- **Test:** `tests::edits::another_services_late_log_pages_for_no_old_burst_after_an_edit`
 - **Caused by a fix:** that of TQ8, beyond an hour before the edit
 
 ## How it showed
@@ -12,3 +12,6 @@ Independent testing lowered a limit, sent one log of another service for a minut
 
 ## What is left to try
 No cure was built, for lack of time. The census could count only the rule's rows, and be renewed after late ones. Going back to the bound of an hour was turned down: it missed true late records, which is worse.
+
+## Outcome
+[An edit now closes the past](../alerts-close-the-past.md). The test was an expected failure.
