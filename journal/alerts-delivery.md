@@ -12,7 +12,7 @@ Alertmanager keeps no alerts on disk. If it restarts between an alert's end and 
 
 The repeats ride on the renewals, every 30 s. They stop once one has been *confirmed* five minutes after the first, so an Alertmanager that is down for an hour still gets one.
 
-An end names no alert, only labels, so a repeat could end a later alert of the group. It is left out while one is live, while the rule is behind, and once a backlog has sent another. The repeats count as backlog, and are dropped before anything spills, so they keep no new alert out.
+An end names no alert, only labels, so a repeat could end a later alert of the group. It is left out while one is live, while a window is due, and once a backlog has sent another. At first it waited only for a rule that was 2 s behind, as a first end does. Seed 2594 then had one owner repeat an end just after another's new start. The repeats count as backlog, and are dropped before anything spills, so they keep no new alert out.
 
 They cost a write of the shard every 30 s for five minutes after an end, as a firing alert always did.
 

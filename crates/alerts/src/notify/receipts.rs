@@ -88,8 +88,10 @@ pub fn owed_to_alertmanager(
     let starts = live
         .iter()
         .filter(|it| renews || it.receipt(receiver).is_none());
+    // A rival may be raising the next alert from the window that is due. A repeat can wait for that.
+    let may_repeat = renews && !rule.is_behind(now, 0);
     let repeats = rule.ended.iter().filter(|it| {
-        renews && !is_behind && it.is_repeated_to(receiver) && !identities.contains(&it.identity())
+        may_repeat && it.is_repeated_to(receiver) && !identities.contains(&it.identity())
     });
     let notices = (repeats.chain(ends.copied()).map(|it| it.notice(it.ended)))
         .chain(starts.map(|it| match it.receipt(receiver) {

@@ -12,6 +12,7 @@ use crate::eval::{
     state::{RuleState, State},
     table::{Row, Table},
 };
+use crate::notify::receipts::owed_to_alertmanager;
 
 fn rule(hold: &str, revision: u64) -> Rule {
     let definition = with_defaults(json!({ "above": 0, "for": hold }));
@@ -154,4 +155,18 @@ fn late_rows_of_the_newest_window_fire_though_a_rival_has_raised_a_later_alert()
         );
     }
     assert_eq!(alerts_of(live), "2..3 4..");
+}
+
+#[test]
+fn no_end_is_repeated_while_a_rival_may_be_raising_the_next_alert() {
+    let mut state = copy(&rule("0s", 1), "#.");
+    let state = state.rules.get_mut("busy").unwrap();
+    let receipt = state.ended[0].confirm("manager", ORIGIN);
+    (receipt.has_end, receipt.repeat_until) = (true, Some(ORIGIN + 300 * SECOND));
+    // The next window is due at second 30.
+    for (second, repeats) in [(29, 1), (31, 0)] {
+        let now = ORIGIN + second * SECOND;
+        let notices = owed_to_alertmanager(state, "manager", true, now, now);
+        assert_eq!(notices.len(), repeats);
+    }
 }
