@@ -23,10 +23,13 @@ const LINES_END: i64 = 4000;
 /// A killed owner takes the results of its last 20 periods with it, if they changed nothing.
 const UNWRITTEN: i64 = 22 * EVERY;
 pub const CAVEAT: &str = "without the records that have expired or been purged";
+/// The first two found deferred windows closed. The others showed what the model must allow.
+const SEEDS_OF_BUGS: [u64; 5] = [134, 178, 677, 1535, 1837];
 
 #[test]
 fn a_window_pages_only_by_the_condition_that_first_evaluated_it() {
-    let failed = seeds().filter(|&it| fails(simulate(it))).collect_vec();
+    let seeds = seeds().chain(SEEDS_OF_BUGS);
+    let failed = seeds.filter(|&it| fails(simulate(it))).collect_vec();
     assert!(failed.is_empty(), "seeds {failed:?}");
 }
 
@@ -172,19 +175,21 @@ impl Model {
             !later.any(|it| it.1.iter().any(|it| *it < revision))
         };
         let was_deferred = (self.world.overdue.lock().iter()).any(|it| it.contains(&end));
-        let is_unwritten = |revision: usize| {
+        let answered = |revision: usize| {
             let (questions, seconds) = (self.world.questions.lock(), self.world.answered.lock());
             let first = questions.iter().position(|it| {
                 it.to == ORIGIN + end * SECOND && it.query.contains(&format!(":r{revision} "))
             });
-            (self.kills.iter()).any(|it| (it - UNWRITTEN..=*it).contains(&seconds[first.unwrap()]))
+            seconds[first.unwrap()]
         };
-        // Each revision may page if no earlier one has left a result.
-        let has_result = |it: usize| !was_deferred && !is_unwritten(it);
-        let last = searches[&end].iter().copied().find(|&it| has_result(it));
+        let is_written =
+            |at: &i64| !(self.kills.iter()).any(|it| (it - UNWRITTEN..=*it).contains(at));
         let revisions = searches[&end].iter().copied();
+        let result = (revisions.clone().map(answered)).find(|it| !was_deferred && is_written(it));
+        // Two owners may each evaluate it first, before either has read what the other writes.
+        let is_first = |revision: usize| result.is_none_or(|it| answered(revision) <= it + 1);
         revisions
-            .filter(|&it| last.is_none_or(|last| it <= last) || is_newest(it))
+            .filter(|&it| is_first(it) || is_newest(it))
             .map(|it| self.limits[it])
             .collect()
     }
