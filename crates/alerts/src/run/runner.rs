@@ -164,22 +164,25 @@ impl Runner<'_> {
         end: Nanos,
         now: Nanos,
     ) -> Vec<(&'m Member, SearchError)> {
-        let (mut ready, mut errors) = (Vec::new(), Vec::new());
+        let (mut ready, mut errors, mut repeated) = (Vec::new(), Vec::new(), HashSet::new());
         for &member in due {
             match self.searcher.review_groups(member).await {
                 Ok(()) => ready.push(member),
                 Err(error) => errors.push((member, error)),
             }
             // This search will see every row that has been noted so far, or else they are noted again.
-            member.with(|state, _| {
-                (end > state.evaluated).then(|| state.mark_clean(end..Nanos::MAX))
+            member.with(|state, _| match end > state.evaluated {
+                true => state.mark_clean(end..Nanos::MAX),
+                false => _ = repeated.insert(&member.rule.name),
             });
         }
         let evaluate = |member: &Member, reading: &Reading| {
             member.with(|state, memory| {
                 state.snapshot = state.snapshot.min(Some(reading.table.snapshot));
-                // A merge may have moved it on meanwhile.
-                if (end - member.rule.every()..=end).contains(&state.evaluated) {
+                // A merge may have brought this window's result meanwhile, from rows that this search lacks.
+                if (end - member.rule.every()..end).contains(&state.evaluated)
+                    || end == state.evaluated && repeated.contains(&member.rule.name)
+                {
                     if state.failure.as_ref().is_some_and(|it| it.is_of_outage) {
                         state.end_failure(now);
                     }
