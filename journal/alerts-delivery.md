@@ -20,6 +20,8 @@ They cost a write of the shard every 30 s for five minutes after an end, as a fi
 
 An alert that was over when Alertmanager got it was held there for a minute. That passes `group_wait` for a new group, but a group that has paged before is next sent after `group_interval`, five minutes by default. It is now held for six, like a long one, and one constant is gone. The cost is that its page resolves five minutes later.
 
+That showed an older fault. A new owner took every end that it found for that of a late alert, which had cost a minute and now cost six, so the end-to-end test that kills all nodes timed out. An alert now counts as late only if its start was confirmed about when its end was due, or later.
+
 ## VB4: templates
 
 People bring descriptions from Prometheus, and `{{ $labels.service }}` reached the pager as it was. A template engine for Go's language was turned down: its functions, such as `humanize` and `query`, are Prometheus's own, and each that differed would be a quiet wrong answer. So three forms are filled in, and a new rule with any other is refused at its place. So is a label that the rule's alerts can never have, which Prometheus would leave empty.

@@ -59,12 +59,17 @@ pub fn owed_to_alertmanager(
 ) -> Vec<Alert> {
     for alert in &mut rule.ended {
         let length = alert.ended.map_or(0, |it| it - alert.began);
+        // A start that was confirmed well before this was not late, however late the end is seen here.
+        let over_at = match alert.cause {
+            Cause::Condition => alert.began + length + rule.schedule.1,
+            Cause::Failure => 0,
+        };
         for receipt in alert
             .receipts
             .iter_mut()
             .filter(|it| it.receiver == receiver)
         {
-            let life = match looked - receipt.since < MOMENT && !alert.is_of_outage {
+            let life = match looked.max(over_at) - receipt.since < MOMENT && !alert.is_of_outage {
                 true => HOLD_MAX,
                 false => length.min(HOLD_MAX),
             };

@@ -170,3 +170,15 @@ fn no_end_is_repeated_while_a_rival_may_be_raising_the_next_alert() {
         assert_eq!(notices.len(), repeats);
     }
 }
+
+#[test]
+fn a_new_owner_holds_an_alert_back_only_if_alertmanager_got_its_start_late() {
+    // It fires from second 0 to 20, and its end is due at 30.
+    for (confirmed, ends) in [(10, 1), (31, 0)] {
+        let mut state = copy(&rule("0s", 1), "##.");
+        let state = state.rules.get_mut("busy").unwrap();
+        state.ended[0].confirm("manager", ORIGIN + confirmed * SECOND);
+        let notices = owed_to_alertmanager(state, "manager", false, 0, ORIGIN + 35 * SECOND);
+        assert_eq!(notices.len(), ends);
+    }
+}
