@@ -143,7 +143,7 @@ These eight, in order, explain why Stratum has its shape.
 | [jaeger-limits.md](jaeger-limits.md) | Jaeger's parameters, huge traces, estimates and stale answers |
 | [suspects.md](suspects.md), [steps-and-patterns.md](steps-and-patterns.md) | naming the cause of a spike; pipes, patterns and relations within one scan |
 | [suspects-at-the-defaults.md](suspects-at-the-defaults.md) | finding the cause in any range that holds the incident |
-| [alerts-close-the-past.md](alerts-close-the-past.md), [alerts-delivery.md](alerts-delivery.md), [three-faults-of-operation.md](three-faults-of-operation.md) | why an edit closes a rule's past, and what thousands of seeds found; repeated ends and templates; sessions after a restore, and two faults of buckets |
+| [alerts-close-the-past.md](alerts-close-the-past.md), [alerts-delivery.md](alerts-delivery.md), [two-faults-of-buckets.md](two-faults-of-buckets.md) | why an edit closes a rule's past, and what thousands of seeds found; repeated ends and templates; throttling within a 200, and a first start in a crowded bucket |
 | [saved-documents.md](saved-documents.md), [alerts.md](alerts.md), [alerts-by-name.md](alerts-by-name.md) | where dashboards and rules are kept; alerts without a lease, and their redesign after thirty bugs |
 | [own-traces.md](own-traces.md) | How Stratum traces itself |
 
