@@ -10,21 +10,24 @@ use humantime::parse_duration;
 use stratum_lab::bench::Kind;
 use stratum_lab::kestrel::Profile;
 
-use crate::month::Month;
+use crate::month::{Folders, Month};
 use crate::replay::Recording;
 
-/// The tape is so much longer than the crowd asks, in case the nodes are late to start.
-pub const SPARE_TAPE: Duration = Duration::from_secs(5);
+/// The tape is so much longer than the crowd asks, so that records arrive during the last queries too.
+const SPARE_TAPE: Duration = Duration::from_secs(5);
 const QUERY_CORES_MAX: usize = 24;
 const CORES_PER_NODE: usize = 4;
 
 /// Times a crowd's queries while Kestrel Pay's records arrive at their true rate, with a month behind
 /// them, and checks the answers.
 #[derive(clap::Parser)]
-#[command(name = "stratum-past", version)]
+#[command(name = "stratum-past", version, args_override_self = true)]
 pub struct Args {
+    /// Each sets other defaults for some flags; flags that are given still win.
+    #[arg(long)]
+    pub preset: Option<Preset>,
     /// The share of the 3,000 services, each at its true rate. All of them need 32 cores, 128 GiB and
-    /// 90 GB of disk; 0.1 needs 8 cores.
+    /// 120 GB of disk; 0.1 needs 8 cores.
     #[arg(long, default_value_t = 1.0)]
     pub scale: f64,
     /// The server to measure.
@@ -37,7 +40,7 @@ pub struct Args {
     /// Where the month and the recording are kept between runs.
     #[arg(long, default_value = "target/true-rate")]
     pub keep: PathBuf,
-    /// Keep the month in this folder instead, such as one on another disk.
+    /// Keep most of the month in this folder instead, such as one on another disk.
     #[arg(long)]
     pub keep_month: Option<PathBuf>,
     /// Only make those.
@@ -56,8 +59,9 @@ pub struct Args {
     /// Multiplies the rows that the month really has. Below 1 it is too kind.
     #[arg(long, default_value_t = 1.0, help_heading = "Data")]
     pub past_density: f64,
-    /// How long live records have been coming when the crowd does.
-    #[arg(long, default_value = "60s", value_parser = parse_duration, help_heading = "Data")]
+    /// How long live records have been coming when the crowd does. With less, "the last minute"
+    /// reaches back into the month.
+    #[arg(long, default_value = "75s", value_parser = parse_duration, help_heading = "Data")]
     pub lead_in: Duration,
     /// Record so many times slower than life [default: what this machine needs].
     #[arg(long, help_heading = "Data")]
@@ -69,15 +73,24 @@ pub struct Args {
     pub bounds: Vec<Bounds>,
     /// People who ask, wait, think and ask again.
     #[arg(long, default_value_t = 200, help_heading = "Queries")]
+    #[arg(
+        default_value_if("preset", "half", "100"),
+        default_value_if("preset", "idle", "5")
+    )]
     pub engineers: usize,
     /// Of nine panels, refreshed every 30 s.
     #[arg(long, default_value_t = 200, help_heading = "Queries")]
+    #[arg(
+        default_value_if("preset", "half", "100"),
+        default_value_if("preset", "idle", "0")
+    )]
     pub dashboards: usize,
     /// What engineers ask [default: every kind].
     #[arg(long, value_delimiter = ',', help_heading = "Queries")]
     pub kinds: Vec<Kind>,
     /// The mean pause between a person's queries.
     #[arg(long, default_value = "5s", value_parser = parse_duration, help_heading = "Queries")]
+    #[arg(default_value_if("preset", "idle", "700ms"))]
     pub think: Duration,
     /// The queries of this first time are reported as those of empty nodes.
     #[arg(long, default_value = "30s", value_parser = parse_duration, help_heading = "Queries")]
@@ -95,6 +108,7 @@ pub struct Args {
     /// The cores that the query nodes divide; 0 pins nothing [default: three quarters of the
     /// machine's, up to 24].
     #[arg(long, help_heading = "Cluster")]
+    #[arg(default_value_if("preset", "half", "12"))]
     pub cores: Option<usize>,
     /// Query nodes [default: one for every four of those cores, and at least two].
     #[arg(long, help_heading = "Cluster")]
@@ -125,6 +139,15 @@ pub struct Args {
     /// See `clock::run_stage`.
     #[arg(long, hide = true)]
     pub stage: Option<Stage>,
+}
+
+/// Both keep all the services and the whole rate, and so play the same recording.
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Preset {
+    /// Half of the crowd, on three nodes of four cores.
+    Half,
+    /// Five people who think for 700 ms, and no dashboards: the waits when cores are free.
+    Idle,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -198,11 +221,39 @@ impl Args {
         }
     }
 
-    pub fn month_folder(&self) -> PathBuf {
-        self.keep_month.as_ref().unwrap_or(&self.keep).join("month")
+    pub fn month_folders(&self) -> Folders {
+        Folders {
+            month: self.keep_month.as_ref().unwrap_or(&self.keep).join("month"),
+            dense: self.keep.join("dense"),
+        }
     }
 
     pub fn tape_folder(&self) -> PathBuf {
         self.keep.join("tape")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[test]
+    fn presets_change_the_crowd_and_the_nodes_but_not_what_is_kept() {
+        let parse = |line: &str| Args::parse_from(format!("past {line}").split_whitespace());
+        let kept = |args: &Args| format!("{:?} {:?}", args.month(), args.recording());
+        // Engineers, dashboards, their pause in ms, and the cores and nodes.
+        for (line, expected) in [
+            ("--cores 24", (200, 200, 5_000, (24, 6))),
+            ("--preset half", (100, 100, 5_000, (12, 3))),
+            ("--preset idle --cores 24", (5, 0, 700, (24, 6))),
+            ("--preset half --dashboards 7", (100, 7, 5_000, (12, 3))),
+        ] {
+            let it = parse(line);
+            let nodes = it.query_cores_and_nodes().unwrap();
+            let found = (it.engineers, it.dashboards, it.think.as_millis(), nodes);
+            assert_eq!((found, kept(&it)), (expected, kept(&parse(""))), "{line}");
+        }
     }
 }

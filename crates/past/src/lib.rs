@@ -8,14 +8,17 @@
 //! 2. `replay` records what real ingesters and compactors make of the live records.
 //! 3. `measure` installs the month in a new store, plays the recording into it at its true pace, and
 //!    has the lab's crowd ask query nodes that start empty. The lab's oracle checks the answers.
-//! 4. `report` holds the waits against their targets, and ends with the main number.
+//! 4. `report` holds the waits against their targets, and ends with the main number. It says where the
+//!    time went, from each query's `account` in the nodes' logs and from the `load` on their cores.
 //!
 //! The steps that run nodes are *stages*: this program again, under a `clock` of its own. They reach
 //! the catalog as a `visitor`. journal/true-rate.md has the reasons, and what is still too kind.
 
+mod account;
 mod args;
 mod clock;
 mod kept;
+mod load;
 mod measure;
 mod month;
 mod replay;
@@ -31,6 +34,7 @@ use stratum_lab::bench;
 
 pub use args::Args;
 use args::Stage;
+use kept::Kept;
 use replay::{Lags, Tape};
 use report::Report;
 
@@ -66,11 +70,12 @@ fn direct(args: &Args) -> Result<()> {
     let writer = fs::read(args.writer())
         .with_context(|| format!("reading {} (try `make build`)", args.writer().display()))?;
     let writer = format!("{:08x}", stratum_model::checksum(&writer));
-    let (month, folder) = (args.month(), args.month_folder());
-    let make_month = || {
-        let recipe = format!("{month:?} beside {writer}");
-        kept::make_unless_kept(&folder, &recipe, || month.make(&folder))
-    };
+    let (month, folders) = (args.month(), args.month_folders());
+    let kept_month = Kept::open(
+        vec![folders.month.clone(), folders.dense.clone()],
+        format!("{} beside {writer}", month.recipe()),
+    )?;
+    let make_month = || kept_month.make_if_missing(|| month.make(&folders));
     if args.storm {
         storm_args(args)?;
         make_month()?;
@@ -82,7 +87,7 @@ fn direct(args: &Args) -> Result<()> {
         None => replay::slowdown_for(recording.profile)?,
     };
     let recipe = format!("{recording:?} by {writer}, slowed {:?}", args.slowdown);
-    kept::make_unless_kept(&args.tape_folder(), &recipe, || {
+    Kept::open(vec![args.tape_folder()], recipe)?.make_if_missing(|| {
         let time = recording.length.mul_f64(slowdown);
         eprintln!("recording for {time:.0?}, {slowdown} times slower than life");
         clock::run_stage("record", slowdown)
@@ -140,7 +145,7 @@ fn storm_args(args: &Args) -> Result<bench::Args> {
 
 async fn storm(args: &Args) -> Result<()> {
     clock::set(month::END)?;
-    let (month, folder) = (args.month(), args.month_folder());
-    let add_past = async |bucket: &_| month.install(&folder, bucket).await.map(Some);
+    let (month, folders) = (args.month(), args.month_folders());
+    let add_past = async |bucket: &_| month.install(&folders, bucket).await.map(Some);
     bench::storm::run(&storm_args(args)?, add_past).await
 }

@@ -1,8 +1,9 @@
 //! One run of the crowd, in a new store: the month, the tape, and query nodes that start empty.
 
+use std::fs;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use itertools::Itertools;
 use stratum_lab::bench::{self, CrowdArgs, Sent, Trial};
 use stratum_lab::client::Fleet;
@@ -13,14 +14,14 @@ use stratum_model::{MINUTE, nanos};
 use tokio::time::{sleep, sleep_until};
 
 use crate::args::{Args, Bounds};
-use crate::clock;
 use crate::month::END;
 use crate::replay::{Player, Tape};
-use crate::report::{Cost, Run};
+use crate::report::{Cost, Latencies, Run};
+use crate::{account, clock, load};
 
 /// Nodes are started so long before the tape goes on, and as long again for each million entries in
-/// the catalog.
-const START_TIME: Duration = Duration::from_secs(8);
+/// the catalog. That is about twice what they need.
+const START_TIME: Duration = Duration::from_secs(16);
 /// Installing must end before the tape's time, and the clock may then jump less than five minutes, or
 /// the cluster would doubt it.
 const INSTALLED_BEFORE: i64 = 3 * MINUTE;
@@ -38,7 +39,7 @@ pub async fn measure(args: &Args, tape: &Tape, bounds: Bounds) -> Result<Run> {
     }
     cluster.add(NodeSpec::new("catalog").flag("memory", "8GiB"))?;
     cluster.start_stopped().await?;
-    let past = args.month().install(&args.month_folder(), &bucket).await?;
+    let past = args.month().install(&args.month_folders(), &bucket).await?;
     let player = Player::new(tape, &bucket);
     player.play_lead_in().await?;
     let files = cluster.nodes[0].client().status().await?.files;
@@ -49,10 +50,13 @@ pub async fn measure(args: &Args, tape: &Tape, bounds: Bounds) -> Result<Run> {
     let opening = END + nanos(args.lead_in);
     clock::set(opening - nanos(START_TIME.mul_f64(1.0 + files as f64 / 1e6)))?;
     cluster.start_stopped().await?;
-    sleep(Duration::from_nanos(
-        (opening - kestrel::now()).max(0) as u64
-    ))
-    .await;
+    let catalog = player.join().await?;
+    for client in fleet.clients() {
+        let known = client.status().await?.files;
+        ensure!(known == files, "a node knows {known} of {files} files");
+    }
+    let early = opening - kestrel::now();
+    sleep(Duration::from_nanos(early.max(0) as u64)).await;
 
     // The crowd cuts its terms from the records of the lead-in.
     let in_first_step = |parts: &&[Option<_>; _]| Tape::last_step(parts) == Some(0);
@@ -61,10 +65,11 @@ pub async fn measure(args: &Args, tape: &Tape, bounds: Bounds) -> Result<Run> {
     let live = (stream.clone(), player.ledger.clone());
     let crowd = crowd_args(args, bounds);
     let trial = Trial::new(&crowd, &fleet, &history, Some(past.clone()), live);
-    let (start, late) = (Instant::now(), kestrel::now() - opening);
+    let start = Instant::now();
     let cold = start..start + args.warm_up;
     let warm = cold.end..cold.end + args.duration;
     eprintln!("asking with {} bounds", bounds.name());
+    let watching = load::watch(&cluster.nodes[1..], warm.clone());
     let directing = async {
         sleep_until(warm.start.into()).await;
         let before = Meters::read(&cluster, &bucket).await?;
@@ -78,7 +83,8 @@ pub async fn measure(args: &Args, tape: &Tape, bounds: Bounds) -> Result<Run> {
         anyhow::Ok(after.since(&before, args.duration))
     };
     let asking = trial.ask_until(args.seed, warm.end);
-    let (lags, samples, mut cost) = tokio::try_join!(player.play(), asking, directing)?;
+    let (lags, samples, mut cost, load) =
+        tokio::try_join!(player.play(catalog), asking, directing, watching)?;
     cost.cache_hit_rate = cache_hit_rate(&fleet).await;
     let judge = trial.finish(samples).await?;
     let mut crashes = 0;
@@ -88,6 +94,8 @@ pub async fn measure(args: &Args, tape: &Tape, bounds: Bounds) -> Result<Run> {
             crashes += 1;
         }
     }
+    let logs = cluster.nodes[1..].iter().map(|it| fs::read(it.log_path()));
+    let logs: Vec<_> = logs.try_collect()?;
     let receipts = Some(player.ledger.receipts());
     drop(cluster);
     drop(bucket);
@@ -99,12 +107,22 @@ pub async fn measure(args: &Args, tape: &Tape, bounds: Bounds) -> Result<Run> {
     let checking = Instant::now();
     let judged = tokio::task::block_in_place(|| judge(&sent));
     eprintln!("checked the answers in {:.0?}", checking.elapsed());
+    let queries = account::join(&judged.queries, &logs);
+    let (cores, nodes) = args.query_cores_and_nodes()?;
+    let cores = if cores == 0 {
+        bench::listed(&all_cores).len()
+    } else {
+        cores
+    };
     Ok(Run {
+        bounds,
+        latencies: Latencies::of(&queries, [&cold, &warm], (cores, nodes)),
+        answers: judged.tally,
         lags,
         cost,
+        load,
         crashes,
-        outlasted_tape: late > nanos(crate::args::SPARE_TAPE),
-        ..Run::of(bounds, &judged, &cold, &warm)
+        ready_seconds_early: early as f64 / 1e9,
     })
 }
 
@@ -130,7 +148,7 @@ fn crowd_args(args: &Args, bounds: Bounds) -> CrowdArgs {
     }
 }
 
-/// Each gets its own cores. The leader, the bucket and this process keep to the others.
+/// Each gets its own cores, and logs every query. The leader, the bucket and this process keep to the others.
 fn add_query_nodes(args: &Args, cluster: &mut Cluster) -> Result<()> {
     let (count, nodes) = args.query_cores_and_nodes()?;
     let cores = match count {
@@ -139,6 +157,7 @@ fn add_query_nodes(args: &Args, cluster: &mut Cluster) -> Result<()> {
     };
     for node in 0..nodes {
         let mut spec = NodeSpec::new("query")
+            .flag("slow-query", "0s")
             .flag("memory", args.memory.as_u64())
             .flag("cache-size", args.cache_size.as_u64());
         (spec.flags).extend(args.flags.iter().map(|flag| format!("--{flag}")));

@@ -104,6 +104,8 @@ pub struct QueryReply {
     pub stale: bool,
     pub requests: u64,
     pub bytes_read: u64,
+    /// Jaeger's API does not say.
+    pub elapsed_ms: Option<f64>,
     /// Only of a search.
     pub basis: Option<Basis>,
     /// When a search first had something to show.
@@ -117,6 +119,7 @@ impl QueryReply {
             stale,
             requests,
             bytes_read,
+            elapsed_ms: None,
             basis: None,
             first_answer: None,
         }

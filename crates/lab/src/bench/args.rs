@@ -69,10 +69,10 @@ pub enum Preset {
     Failure,
     /// 400,000 gzipped records a second and no queries.
     Ingest,
-    /// An old backlog, then three times the ingest while a third of the nodes die, with 200
-    /// engineers and 200 dashboards asking throughout. --nodes counts the writers, which have two
-    /// thirds of --cores at most, and there are as many query nodes. --rate should be half of what the
-    /// writers can merge and summarize.
+    /// An old backlog, then three times the ingest while a third of the nodes die, with a crowd
+    /// asking throughout. --nodes counts the writers, which have two thirds of --cores at most, and
+    /// there are as many query nodes. --engineers and --dashboards count for every 24 of their cores,
+    /// unless --cores is 0. --rate should be half of what the writers can merge and summarize.
     Storm,
 }
 

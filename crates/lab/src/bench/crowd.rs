@@ -56,6 +56,10 @@ pub struct Call {
     pub question: Question,
     pub asked: Instant,
     pub answered: Instant,
+    /// The same two by the wall clock, in nanoseconds since 1970.
+    pub during: Range<i64>,
+    /// The place in the fleet of the node that was asked last.
+    pub node: usize,
     pub reply: Result<QueryReply, String>,
 }
 
@@ -168,7 +172,8 @@ impl Crowd {
     /// node moves to another.
     pub async fn call(&self, question: Question) -> Call {
         let (asked, nodes) = (Instant::now(), self.fleet.clients());
-        let reply = loop {
+        let sent = kestrel::now();
+        let (node, reply) = loop {
             let node = self.turn.fetch_add(1, Ordering::Relaxed) % nodes.len();
             let asking = self.fleet.unless_lost(
                 node,
@@ -177,13 +182,15 @@ impl Crowd {
             tokio::select! {
                 biased;
                 () = self.struck[node].cancelled() => {}
-                reply = asking => if let Some(reply) = reply { break reply },
+                reply = asking => if let Some(reply) = reply { break (node, reply) },
             }
         };
         Call {
             question,
             asked,
             answered: Instant::now(),
+            during: sent..kestrel::now(),
+            node,
             reply: reply.map_err(|error| format!("{error:#}")),
         }
     }

@@ -51,9 +51,9 @@ pub use args::{Args, CrowdArgs};
 pub use kind::Kind;
 pub use oracle::Sent;
 pub use past::Past;
-pub use report::{KindReport, Wait, p50_and_p99};
+pub use report::{KindReport, Measurements, Wait, p50_and_p99, summarise};
 pub use rig::{listed, move_to, own_cores, set_cores_aside};
-pub use trial::{Judged, Row, Tally, Trial};
+pub use trial::{Claim, Judged, Query, Request, Row, Tally, Trial};
 
 use measure::measure;
 use report::Report;

@@ -41,7 +41,8 @@ impl Past {
         self.nearest(time, |stretch| stretch.end <= end)
     }
 
-    /// Nearest by the ratio of their ages. As `time` moves on, so does the result.
+    /// Nearest by the ratio of their ages. As `time` moves on, so does the result, a little more slowly:
+    /// a dashboard that refreshes every 30 s must not come back to a period that it has cached.
     fn nearest(&self, time: i64, is_allowed: impl Fn(&Range<i64>) -> bool) -> i64 {
         let age = |time: i64| ((self.end - time) as f64).ln();
         let distance = |stretch: &Range<i64>| (age(stretch.start) - age(time)).abs();
@@ -49,7 +50,9 @@ impl Past {
         stretches
             .filter(|stretch| time < self.end && is_allowed(stretch))
             .min_by(|a, b| distance(a).total_cmp(&distance(b)))
-            .map_or(time, |it| it.start + time.rem_euclid(it.end - it.start))
+            .map_or(time, |it| {
+                it.start + (time / 6 * 5).rem_euclid(it.end - it.start)
+            })
     }
 
     /// A slice that someone could have seen in a range that ends at `end`. `recent` has the first
@@ -85,10 +88,10 @@ mod tests {
         };
         // Seconds ago: the start and the end that are asked for, and the start that they get.
         for (start, end, moved) in [
-            (857, 0, 897),
-            (856, 0, 896),
+            (858, 0, 895),
+            (852, 0, 900),
             (3_000, 0, 3_600),
-            (1_795, 895, 3_595),
+            (1_794, 895, 3_595),
             (600_000, 0, 86_400),
             (30 * 86_400, 0, 30 * 86_400),
             (-5, -100, -5),
@@ -96,5 +99,26 @@ mod tests {
             assert_eq!(past.dense_start_near(ago(start), ago(end)), ago(moved));
         }
         assert_eq!(past.dense_end_near(ago(90_000)), ago(3_600));
+    }
+
+    #[test]
+    fn each_refresh_of_a_dashboard_begins_in_another_period() {
+        let (end, second) = (100 * DAY, 1_000_000_000);
+        let start = end - 3_600 * second;
+        let past = Past {
+            start: end - 30 * DAY,
+            end,
+            streams: Vec::new(),
+            two_weeks: Vec::new(),
+            dense: vec![(start..start + 60 * second, Stream::live(1, 1, 0))],
+            median: Service(0),
+        };
+        for opened in 0..72 {
+            let [a, b, c] = [0, 30, 60].map(|later| {
+                let passed = (opened + later) * second;
+                past.dense_start_near(start + passed, end + passed) / (10 * second)
+            });
+            assert!(a != b && b != c && a != c, "{opened}: {a} {b} {c}");
+        }
     }
 }

@@ -14,6 +14,9 @@ use super::rig::Starts;
 use super::system::System;
 use crate::s3::{Counters, Family, Operation, Tally};
 
+/// The target for an everyday query's wait.
+const SLOW_ABOVE_MS: f64 = 500.0;
+
 /// One query, judged.
 pub struct Measurements {
     pub kind: Kind,
@@ -65,6 +68,8 @@ pub struct KindReport {
     pub queries: usize,
     pub failed: usize,
     pub wrong: usize,
+    /// Of the queries, failures included. It varies far less between runs than a p99 does.
+    pub share_over_500_ms: f64,
     pub p50_ms: Wait,
     pub p99_ms: Wait,
     pub mean_requests: f64,
@@ -202,7 +207,9 @@ pub fn summarise(all: &[&Measurements]) -> Option<KindReport> {
         right.iter().map(|it| of(it)).sum::<u64>() as f64 / right.len().max(1) as f64
     };
     let wrong = all.iter().filter(|outcome| outcome.is_wrong).count();
+    let slow = all.iter().filter(|it| it.wait_ms > SLOW_ABOVE_MS).count();
     Some(KindReport {
+        share_over_500_ms: slow as f64 / all.len() as f64,
         kind: all.first()?.kind,
         queries: all.len(),
         failed: all.len() - right.len() - wrong,
@@ -255,6 +262,7 @@ fn write_table(f: &mut fmt::Formatter<'_>, kinds: &[KindReport]) -> fmt::Result 
         p99_ms,
         mean_requests,
         mean_bytes_read,
+        ..
     } in kinds
     {
         let name = if kind.is_everyday() {

@@ -147,6 +147,7 @@ pub async fn ask(node: &Client, search: &Search, timeout: Duration) -> Result<Qu
     Ok(QueryReply {
         answer,
         stale: line.stale,
+        elapsed_ms: line.stats.map(|it| it.elapsed_ms),
         basis: Some(basis),
         ..unfinished
     })

@@ -4,6 +4,7 @@
 //! answer says what it chose: the [`Basis`]. [`Search::resolve`] checks that choice against the
 //! interface's limits, and gives the plain [`Question`] that the answer must then be exact for.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::group::Group;
@@ -135,9 +136,9 @@ impl Search {
         }
     }
 
-    /// The question that an answer on `basis`, which took `wait`, is to; or how the server went too
-    /// far.
-    pub fn resolve(&self, basis: &Basis, wait: Duration) -> Result<Question, String> {
+    /// The question that an answer on `basis` is to; or how the server went too far. The server's `now`
+    /// lies in the time `during` which it was asked, however long before that the search was made up.
+    pub fn resolve(&self, basis: &Basis, during: &Range<i64>) -> Result<Question, String> {
         let (asked, given) = (&self.window, &basis.window);
         let grain = |time: i64| {
             if asked.end - time > 2 * DAY {
@@ -155,13 +156,12 @@ impl Search {
         };
         let ends = if self.ends_now {
             let age_max = if self.round { nanos(ROUND_AGE_MAX) } else { 0 };
-            -age_max - CLOCK_SKEW_MAX..=nanos(wait) + leeway(asked.end) + CLOCK_SKEW_MAX
+            during.start - age_max - CLOCK_SKEW_MAX
+                ..=during.end + leeway(asked.end) + CLOCK_SKEW_MAX
         } else {
-            -leeway(asked.end)..=leeway(asked.end)
+            asked.end - leeway(asked.end)..=asked.end + leeway(asked.end)
         };
-        if (given.start - asked.start).abs() > leeway(asked.start)
-            || !ends.contains(&(given.end - asked.end))
-        {
+        if (given.start - asked.start).abs() > leeway(asked.start) || !ends.contains(&given.end) {
             return Err(format!("the range {asked:?} became {given:?}"));
         }
         if let View::Histogram = self.view {
@@ -188,6 +188,19 @@ impl Search {
 mod tests {
     use super::*;
 
+    fn search_of_an_hour(round: bool, ends_now: bool) -> Search {
+        Search {
+            signal: Signal::Logs,
+            conditions: Vec::new(),
+            window: DAY..DAY + 3_600 * SECOND,
+            ends_now,
+            view: View::Histogram,
+            round,
+            snapshot: None,
+            give_up_after: None,
+        }
+    }
+
     #[test]
     fn a_server_may_round_only_so_far() {
         // An hour is asked for. Round, ends now, seconds that each bound moves, step, is allowed.
@@ -201,27 +214,31 @@ mod tests {
             (true, true, 0, -70, 60, false),
             (true, true, 0, 0, 600, false),
         ] {
-            let search = Search {
-                signal: Signal::Logs,
-                conditions: Vec::new(),
-                window: DAY..DAY + 3_600 * SECOND,
-                ends_now,
-                view: View::Histogram,
-                round,
-                snapshot: None,
-                give_up_after: None,
-            };
+            let search = search_of_an_hour(round, ends_now);
             let window = search.window.start + start * SECOND..search.window.end + end * SECOND;
             let basis = Basis {
                 window,
                 snapshot: 1,
                 step_ms: step_seconds * 1_000,
             };
-            assert_eq!(
-                search.resolve(&basis, Duration::ZERO).is_ok(),
-                is_allowed,
-                "{basis:?}"
-            );
+            let now = search.window.end;
+            let resolved = search.resolve(&basis, &(now..now));
+            assert_eq!(resolved.is_ok(), is_allowed, "{basis:?}");
         }
+    }
+
+    #[test]
+    fn now_is_when_the_search_was_sent_and_not_when_it_was_made_up() {
+        let (search, sent) = (search_of_an_hour(false, true), DAY + 3_611 * SECOND);
+        let is_allowed = |end| {
+            let basis = Basis {
+                window: DAY..end,
+                snapshot: 1,
+                step_ms: 30_000,
+            };
+            search.resolve(&basis, &(sent..sent + SECOND)).is_ok()
+        };
+        let ends = [search.window.end, sent, sent + 7 * SECOND];
+        assert_eq!(ends.map(is_allowed), [false, true, false]);
     }
 }

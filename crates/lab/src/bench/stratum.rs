@@ -66,15 +66,12 @@ async fn ask_sql(
         .await?;
     ensure!(!table.partial, "the answer is partial");
     let answer = super::table::read(question, &table.rows)?;
-    Ok((
-        QueryReply::new(
-            answer,
-            table.stale,
-            table.stats.requests,
-            table.stats.bytes_read,
-        ),
-        table.snapshot,
-    ))
+    let stats = table.stats;
+    let reply = QueryReply {
+        elapsed_ms: Some(stats.elapsed_ms),
+        ..QueryReply::new(answer, table.stale, stats.requests, stats.bytes_read)
+    };
+    Ok((reply, table.snapshot))
 }
 
 /// An unknown trace is an answer too, and its cost counts.

@@ -14,7 +14,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::args::CrowdArgs;
 use super::class::Class;
-use super::crowd::{Asker, Crowd, Sample};
+use super::crowd::{Asker, Call, Crowd, Sample};
 use super::kind::{self, Kind};
 use super::oracle::Sent;
 use super::past::Past;
@@ -49,10 +49,36 @@ pub enum Row {
     Scans,
 }
 
-/// Every query of a trial, with when it was due.
+/// Every query of a trial.
 pub struct Judged {
-    outcomes: Vec<(Instant, Measurements)>,
+    pub queries: Vec<Query>,
     pub tally: Tally,
+}
+
+pub struct Query {
+    pub due: Instant,
+    pub row: Row,
+    pub measured: Measurements,
+    /// They were made side by side.
+    pub requests: Vec<Request>,
+}
+
+/// What tells one HTTP request from the others in a node's log.
+pub struct Request {
+    /// Its place in the fleet.
+    pub node: usize,
+    /// In nanoseconds since 1970.
+    pub during: Range<i64>,
+    /// `None` if it failed, or was left before its end.
+    pub claim: Option<Claim>,
+}
+
+/// What an answer says that it cost.
+#[derive(Clone, Copy)]
+pub struct Claim {
+    pub gets: u64,
+    pub bytes_read: u64,
+    pub elapsed_ms: Option<f64>,
 }
 
 /// Of all requests, whenever they were made.
@@ -120,10 +146,30 @@ impl Trial {
                 checked: exact.count() - verdict.unchecked,
                 has_census: answers.census.iter().all(|call| call.reply.is_ok()),
             };
-            let dues = answers.samples.iter().map(|sample| sample.due);
-            let outcomes = dues.zip(verdict.outcomes).collect();
-            Judged { outcomes, tally }
+            let query = |(sample, measured): (&Sample, _)| Query {
+                due: sample.due,
+                row: Row::of(&measured),
+                measured,
+                requests: sample.calls.iter().map(Request::of).collect(),
+            };
+            let queries = answers.samples.iter().zip(verdict.outcomes);
+            let queries = queries.map(query).collect();
+            Judged { queries, tally }
         })
+    }
+}
+
+impl Request {
+    fn of(call: &Call) -> Self {
+        Self {
+            node: call.node,
+            during: call.during.clone(),
+            claim: verdict::exact_reply(call).map(|reply| Claim {
+                gets: reply.requests,
+                bytes_read: reply.bytes_read,
+                elapsed_ms: reply.elapsed_ms,
+            }),
+        }
     }
 }
 
@@ -158,17 +204,8 @@ impl Row {
 impl Judged {
     /// Of the queries of these rows that were due in the period, if there were any.
     pub fn of(&self, rows: &[Row], period: &Range<Instant>) -> Option<KindReport> {
-        let own = self.due_in(period).filter(|it| rows.contains(&Row::of(it)));
-        report::summarise(&own.collect_vec())
-    }
-
-    /// People's only.
-    pub fn by_kind(&self, period: &Range<Instant>) -> Vec<KindReport> {
-        report::by_kind(self.due_in(period).filter(|it| it.asker == Asker::Person))
-    }
-
-    fn due_in(&self, period: &Range<Instant>) -> impl Iterator<Item = &Measurements> {
-        let due = self.outcomes.iter().filter(|(due, _)| period.contains(due));
-        due.map(|(_, outcome)| outcome)
+        let own = self.queries.iter();
+        let own = own.filter(|it| period.contains(&it.due) && rows.contains(&it.row));
+        report::summarise(&own.map(|it| &it.measured).collect_vec())
     }
 }

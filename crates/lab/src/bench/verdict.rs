@@ -207,9 +207,7 @@ pub fn exact_reply(call: &Call) -> Option<&QueryReply> {
 
 fn resolve(call: &Call, reply: &QueryReply) -> Result<Question, String> {
     match (&call.question, &reply.basis) {
-        (Question::Search(search), Some(basis)) => {
-            search.resolve(basis, call.answered - call.asked)
-        }
+        (Question::Search(search), Some(basis)) => search.resolve(basis, &call.during),
         (question, _) => Ok(question.clone()),
     }
 }

@@ -68,7 +68,8 @@ fn true_parts(entry: Entry) -> Vec<Entry> {
         rows: PART_ROWS,
         ..entry.clone()
     };
-    let parts = entry.part.divide((PARTS / entry.part.peers()) as u32);
+    let positions = u64::from(entry.part.max - entry.part.min) + 1;
+    let parts = entry.part.divide(((positions * PARTS) >> u32::BITS) as u32);
     parts.map(full).collect()
 }
 

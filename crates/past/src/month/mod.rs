@@ -18,7 +18,6 @@ mod objects;
 mod writers;
 
 use std::ops::Range;
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -27,6 +26,8 @@ use stratum_lab::bench::Past;
 use stratum_lab::kestrel::{Profile, Service, Stream};
 use stratum_lab::s3;
 use stratum_model::{DAY, HOUR, MINUTE, Nanos, SECOND, TimeRange};
+
+pub use objects::Folders;
 
 /// 12:20 UTC on 15 January 2027. The past ends here, and live records begin.
 pub const END: Nanos = 1_800_000_000 * SECOND + 4 * HOUR + 20 * MINUTE;
@@ -37,10 +38,15 @@ const RECENT_HOURS: i64 = 25;
 /// One in so many of the true records exists.
 const RECENT_THINNING: f64 = 3_600.0;
 const OLD_THINNING: f64 = 72_000.0;
-/// Where the crowd's ranges begin.
-const DENSE_AGES: [Nanos; 5] = [15 * MINUTE, HOUR, 6 * HOUR, DAY, 7 * DAY];
-/// The shortest period that summaries count by, and so the most that an edge must read.
-const DENSE_LENGTH: Nanos = 10 * SECOND;
+/// Where the crowd's ranges begin, and how long the true rate lasts there. A minute takes 7 GB, so the
+/// two rarest get only the shortest period that summaries count by.
+const DENSE_STRETCHES: [(Nanos, Nanos); 5] = [
+    (15 * MINUTE, MINUTE),
+    (HOUR, MINUTE),
+    (6 * HOUR, 10 * SECOND),
+    (DAY, MINUTE),
+    (7 * DAY, 10 * SECOND),
+];
 /// About what a full data file of logs holds, with the spans that come with them.
 const BALLAST_RECORDS: f64 = 7e6;
 const BALLAST_AGE: Nanos = 40 * DAY;
@@ -55,18 +61,28 @@ pub struct Month {
 }
 
 impl Month {
-    /// Writes its objects into an empty folder.
-    pub fn make(self, folder: &Path) -> Result<()> {
+    /// All that its objects depend on, but for the code that writes them.
+    pub fn recipe(self) -> String {
+        format!("{self:?} with {DENSE_STRETCHES:?}")
+    }
+
+    /// Writes its objects into empty folders.
+    pub fn make(self, folders: &Folders) -> Result<()> {
         let records = BALLAST_RECORDS * self.profile.true_rate() / Profile::Wide.true_rate();
         let noon = TimeRange::window(END - BALLAST_AGE, DAY).min + 12 * HOUR;
         let ballast = self.stream(Profile::Busiest, noon..noon + MINUTE, records / 60.0);
-        let rate = self.profile.true_rate();
-        objects::make(folder, &self.past()?.streams, &ballast, rate)
+        let contents = objects::Contents {
+            thin: &self.thin_streams()?,
+            dense: &self.dense_stretches().map(|it| it.1).collect_vec(),
+            ballast: &ballast,
+            records_per_second: self.profile.true_rate(),
+        };
+        objects::make(folders, &contents)
     }
 
-    /// Puts the objects of the folder into the store that is running on the bucket.
-    pub async fn install(self, folder: &Path, bucket: &s3::Server) -> Result<Past> {
-        let layout = layout::Layout::of(self, objects::read(folder)?);
+    /// Puts the objects of the folders into the store that is running on the bucket.
+    pub async fn install(self, folders: &Folders, bucket: &s3::Server) -> Result<Past> {
+        let layout = layout::Layout::of(self, objects::read(folders)?);
         eprint!("{layout}");
         install::install(layout, bucket).await?;
         self.past()
@@ -77,45 +93,66 @@ impl Month {
     }
 
     fn past(self) -> Result<Past> {
-        let (profile, start, rate) = (self.profile, self.start(), self.profile.true_rate());
-        let recent = (END - RECENT_HOURS * HOUR).max(start);
-        let median = self.median().context("--scale leaves no service")?;
-        let of_median = Profile::Only(median.0);
-        let evenly = |profile, times: Range<Nanos>, length, rate| {
-            let starts = times.clone().step_by(length as usize);
-            let part = |at: Nanos| self.stream(profile, at..times.end.min(at + length), rate);
-            starts.map(part).collect_vec()
-        };
-        let old = evenly(profile, start..recent, DAY, rate / OLD_THINNING);
-        let last_day = evenly(profile, recent..END, HOUR, rate / RECENT_THINNING);
-        let medians_day = evenly(of_median, recent..END, HOUR, of_median.true_rate());
-        let stretches = DENSE_AGES.map(|age| END - age..END - age + DENSE_LENGTH);
-        let dense = (stretches.into_iter().filter(|it| it.start >= start))
-            .map(|stretch| (stretch.clone(), evenly(profile, stretch, SECOND, rate)))
-            .collect_vec();
-        let of_stretches = dense.iter().flat_map(|(_, streams)| streams);
-        let thin = || old.iter().chain(&last_day);
-        let streams = thin().chain(&medians_day).chain(of_stretches);
-        let two_weeks = thin().filter(|it| it.start >= END - 14 * DAY);
+        let (thin, dense) = (self.thin_streams()?, self.dense_stretches().collect_vec());
+        let of_all = thin.iter().filter(|it| it.profile == self.profile);
+        let two_weeks = of_all.filter(|it| it.start >= END - 14 * DAY);
         // One of each day, so that the days are drawn alike.
         let two_weeks = two_weeks.unique_by(|it| it.start / DAY);
+        let of_stretches = dense.iter().flat_map(|(_, streams)| streams);
         Ok(Past {
-            start,
+            start: self.start(),
             end: END,
-            streams: streams.cloned().collect(),
+            streams: thin.iter().chain(of_stretches).cloned().collect(),
             two_weeks: two_weeks.cloned().collect(),
             dense: (dense.iter())
                 .map(|(stretch, streams)| (stretch.clone(), streams[0].clone()))
                 .collect(),
-            median,
+            median: self.median()?,
         })
     }
 
+    /// The older days, the last one, and the median service's last.
+    fn thin_streams(self) -> Result<Vec<Stream>> {
+        let (profile, start, rate) = (self.profile, self.start(), self.profile.true_rate());
+        let recent = (END - RECENT_HOURS * HOUR).max(start);
+        let of_median = Profile::Only(self.median()?.0);
+        Ok([
+            self.evenly(profile, start..recent, DAY, rate / OLD_THINNING),
+            self.evenly(profile, recent..END, HOUR, rate / RECENT_THINNING),
+            self.evenly(of_median, recent..END, HOUR, of_median.true_rate()),
+        ]
+        .concat())
+    }
+
+    /// The times of each, and a stream for each of its seconds.
+    fn dense_stretches(self) -> impl Iterator<Item = (Range<Nanos>, Vec<Stream>)> {
+        let stretches = DENSE_STRETCHES.map(|(age, length)| END - age..END - age + length);
+        let (profile, rate) = (self.profile, self.profile.true_rate());
+        (stretches
+            .into_iter()
+            .filter(move |it| it.start >= self.start()))
+        .map(move |it| (it.clone(), self.evenly(profile, it, SECOND, rate)))
+    }
+
+    /// Streams of this `length`.
+    fn evenly(
+        self,
+        profile: Profile,
+        times: Range<Nanos>,
+        length: Nanos,
+        rate: f64,
+    ) -> Vec<Stream> {
+        let starts = times.clone().step_by(length as usize);
+        let part = |at: Nanos| self.stream(profile, at..times.end.min(at + length), rate);
+        starts.map(part).collect()
+    }
+
     /// By traffic, among those that log sentences.
-    fn median(self) -> Option<Service> {
+    fn median(self) -> Result<Service> {
         let services = self.profile.services();
         let services = services.filter(|it| !it.writes_access_log()).collect_vec();
-        services.get(services.len() / 2).copied()
+        let median = services.get(services.len() / 2).copied();
+        median.context("--scale leaves no service")
     }
 
     fn stream(self, profile: Profile, times: Range<Nanos>, rate: f64) -> Stream {

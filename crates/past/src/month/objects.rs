@@ -1,10 +1,11 @@
-//! The objects that really exist, in a folder.
+//! The objects that really exist, in two folders.
 //!
 //! Data files are cut by the hour. Derived objects are merged into one for each finished day, and one
 //! for every three hours of today.
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
@@ -12,18 +13,22 @@ use anyhow::{Context, Result};
 use itertools::Itertools;
 use rayon::prelude::*;
 use stratum_lab::kestrel::Stream;
-use stratum_model::{DAY, Entry, HOUR, Kind, TimeRange};
+use stratum_model::{DAY, Entry, HOUR, Kind, Part, TimeRange};
 
 use super::END;
-use super::writers::{self, Object};
+use super::writers::{self, Object, is_data};
 
 /// What the merge policy lets a data file hold.
 pub const FILE_BYTES: u64 = 256 << 20;
 /// The most postings or cells that it lets a part of an index or a summary have.
 pub const PART_ROWS: u64 = 48_000_000;
-/// A larger merge of summaries takes minutes, so its inputs are cut into parts that merge side by
-/// side.
-const SUMMARY_ROWS_UNCUT_MAX: u64 = 8_000_000;
+
+/// They may lie on different disks.
+pub struct Folders {
+    pub month: PathBuf,
+    /// The data files of the dense stretches, which only the edges of ranges read.
+    pub dense: PathBuf,
+}
 
 pub struct Stored {
     pub entry: Entry,
@@ -63,26 +68,36 @@ impl Shelf {
     }
 }
 
-/// The writers are told that the store takes `records_per_second`, and so keep the detail that they
-/// would.
-pub fn make(
-    folder: &Path,
-    streams: &[Stream],
-    ballast: &Stream,
-    records_per_second: f64,
-) -> Result<()> {
-    let (started, records) = (Instant::now(), streams.iter().map(|it| it.records));
-    eprintln!("making a past of {} records", records.sum::<u64>());
-    let shelf = Shelf::new(folder.join("real"))?;
-    let store = |stream| {
-        let objects = writers::summarized(stream, records_per_second)?.into_iter();
-        let (data, derived): (Vec<_>, Vec<_>) = objects.partition(is_data);
+/// The rows that are to exist.
+pub struct Contents<'a> {
+    /// Each of these streams has data files of its own.
+    pub thin: &'a [Stream],
+    /// The streams of each stretch share theirs.
+    pub dense: &'a [Vec<Stream>],
+    pub ballast: &'a Stream,
+    /// The writers are told that the store takes so many, and so keep the detail that they would.
+    pub records_per_second: f64,
+}
+
+pub fn make(folders: &Folders, contents: &Contents) -> Result<()> {
+    let (started, rate) = (Instant::now(), contents.records_per_second);
+    let streams = contents.thin.iter().chain(contents.dense.iter().flatten());
+    let records: u64 = streams.map(|it| it.records).sum();
+    eprintln!("making a past of {records} records");
+    let shelf = Shelf::new(folders.month.join("real"))?;
+    let dense_shelf = Shelf::new(folders.dense.join("real"))?;
+    let shelve_data = |shelf: &Shelf, objects: Vec<Object>| {
+        let (data, derived): (Vec<_>, Vec<_>) = objects.into_iter().partition(is_data);
         data.iter().try_for_each(|it| shelf.put(it).map(drop))?;
         Ok(derived)
     };
+    let dense = (contents.dense.par_iter().with_max_len(1))
+        .map(|streams| shelve_data(&dense_shelf, writers::settled(streams, rate)?));
+    let thin = (contents.thin.par_iter().with_max_len(1))
+        .map(|stream| shelve_data(&shelf, writers::summarized(stream, rate)?));
     let (made_ballast, derived) = rayon::join(
-        || make_ballast(folder, ballast),
-        || streams.iter().par_bridge().map(store).collect(),
+        || make_ballast(&folders.month, contents.ballast),
+        || dense.chain(thin).collect(),
     );
     let derived: Result<Vec<Vec<Object>>> = made_ballast.and(derived);
     let pools = derived?.into_iter().flatten().into_group_map_by(|it| {
@@ -106,15 +121,11 @@ pub fn make(
     Ok(())
 }
 
-pub fn read(folder: &Path) -> Result<Objects> {
-    Ok(Objects {
-        real: Shelf::read(&folder.join("real"))?,
-        ballast: Shelf::read(&folder.join("ballast"))?,
-    })
-}
-
-fn is_data((entry, _): &Object) -> bool {
-    entry.object.kind == Kind::Data
+pub fn read(folders: &Folders) -> Result<Objects> {
+    let mut real = Shelf::read(&folders.month.join("real"))?;
+    real.extend(Shelf::read(&folders.dense.join("real"))?);
+    let ballast = Shelf::read(&folders.month.join("ballast"))?;
+    Ok(Objects { real, ballast })
 }
 
 /// Each is padded to a full file, which no compactor merges.
@@ -135,17 +146,49 @@ fn make_ballast(folder: &Path, stream: &Stream) -> Result<()> {
 }
 
 /// The objects are of one signal and kind.
+///
+/// A look-up in a summary reads the footer of its part, which lists all that the part holds. So a
+/// summary is really cut twice, into 256 parts, whose footers are little larger than those of 4,096.
 fn merge_pool(mut pool: Vec<Object>) -> Result<Vec<Object>> {
-    let uncut_max = match pool[0].0.object.kind {
-        Kind::Summary => SUMMARY_ROWS_UNCUT_MAX,
-        Kind::Index => 2 * PART_ROWS,
-        Kind::Rollup | Kind::Data | Kind::Tombstones => u64::MAX,
-    };
-    if writers::rows(&pool) > uncut_max {
+    let kind = pool[0].0.object.kind;
+    let is_summary = kind == Kind::Summary;
+    if is_summary || kind == Kind::Index && writers::rows(&pool) > 2 * PART_ROWS {
         let cut = pool.into_par_iter().map(|it| writers::merge(&[it], true));
         pool = cut.collect::<Result<Vec<_>>>()?.concat();
     }
     let parts = pool.into_iter().into_group_map_by(|(entry, _)| entry.part);
-    let merged = (parts.into_par_iter()).map(|(_, inputs)| writers::merge(&inputs, false));
-    Ok(merged.collect::<Result<Vec<_>>>()?.concat())
+    let merged = (parts.into_par_iter()).map(|(_, inputs)| writers::merge(&inputs, is_summary));
+    let mut merged = merged.collect::<Result<Vec<_>>>()?.concat();
+    if is_summary {
+        merged.sort_by_key(|(entry, _)| entry.part.min);
+        fill_gaps(
+            merged
+                .iter_mut()
+                .map(|it| &mut Arc::make_mut(&mut it.0).part),
+        );
+    }
+    Ok(merged)
+}
+
+/// A part without rows is not written, which would spare its look-ups a read. So the part before it
+/// stands for it, and the first for any before that. `parts` are in order.
+fn fill_gaps<'a>(parts: impl Iterator<Item = &'a mut Part>) {
+    let (mut parts, mut min) = (parts.peekable(), 0);
+    while let Some(part) = parts.next() {
+        let max = parts.peek().map_or(u32::MAX, |next| next.min - 1);
+        (*part, min) = (Part { min, max }, max.wrapping_add(1));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_parts_that_exist_stand_for_all() {
+        let part = |(min, max)| Part { min, max };
+        let mut parts = [(10, 19), (20, 29), (50, 59)].map(part);
+        fill_gaps(parts.iter_mut());
+        assert_eq!(parts, [(0, 19), (20, 49), (50, u32::MAX)].map(part));
+    }
 }

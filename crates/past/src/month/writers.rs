@@ -9,23 +9,35 @@ use std::sync::Arc;
 use anyhow::Result;
 use bytes::Bytes;
 use itertools::Itertools;
+use rayon::prelude::*;
 use stratum_format::{
     EncodedFile, MergeOptions, Rows, RowsBuilder, encode_file, merge_files, merge_indexes,
     merge_rollups,
 };
 use stratum_inputs::otlp::protobuf::{Decoded, decode as decode_otlp};
-use stratum_lab::kestrel::{self, Stream};
+use stratum_lab::kestrel::{self, Profile, Stream};
 use stratum_model::{Entry, HOUR, Kind, Nanos, ObjectName, Signal, Tenant, TimeRange, Version};
 use stratum_summary::{Summarizer, merge_summaries};
 
 /// About what one ingester flushes at once.
 const SLICES_IN_FLUSH: usize = 8;
+/// Of the services, by traffic. A minute of the company's logs fills half a data file in each.
+const SETTLED_RANGES: f64 = 32.0;
+
+const BY_HOUR: MergeOptions = MergeOptions {
+    window_of: &|time| TimeRange::window(time, HOUR),
+    ..MergeOptions::BY_DAY
+};
 
 /// A whole object, under a name that means nothing.
 pub type Object = (Arc<Entry>, Bytes);
 
 /// For each signal, the stream's data files, cut by the hour, with their indexes and rollups.
 pub fn merged(stream: &Stream) -> Result<Vec<Vec<Object>>> {
+    first_merge(stream, &BY_HOUR)
+}
+
+fn first_merge(stream: &Stream, options: &MergeOptions) -> Result<Vec<Vec<Object>>> {
     let mut flushed = Vec::new();
     for slices in &(0..stream.slices()).chunks(SLICES_IN_FLUSH) {
         let requests = slices.flat_map(|slice| kestrel::batches(&stream.slice(slice)));
@@ -34,13 +46,9 @@ pub fn merged(stream: &Stream) -> Result<Vec<Vec<Object>>> {
             flushed.push(named(encode_file(rows)?));
         }
     }
-    let options = MergeOptions {
-        window_of: &|time| TimeRange::window(time, HOUR),
-        ..MergeOptions::BY_DAY
-    };
     let by_signal = flushed.into_iter().into_group_map_by(|it| it.0.signal);
     let merge = |files: Vec<Object>| {
-        let outputs = merge_files(&files, &options)?;
+        let outputs = merge_files(&files, options)?;
         Ok(outputs.into_iter().map(named).collect())
     };
     by_signal.into_values().map(merge).collect()
@@ -50,16 +58,78 @@ pub fn merged(stream: &Stream) -> Result<Vec<Vec<Object>>> {
 pub fn summarized(stream: &Stream, records_per_second: f64) -> Result<Vec<Object>> {
     let mut all = Vec::new();
     for objects in merged(stream)? {
-        let (mut summarizer, mut rows) = (Summarizer::new(objects[0].0.signal, Nanos::MIN), 0);
-        for (entry, bytes) in objects.iter().filter(|it| it.0.object.kind == Kind::Data) {
-            summarizer.add_file(entry, bytes)?;
-            rows += entry.rows;
-        }
-        let share = rows as f64 / stream.records as f64;
-        let summaries = summarizer.finish(records_per_second * share);
-        all.extend(objects.into_iter().chain(summaries.into_iter().map(named)));
+        let (data, derived): (Vec<_>, Vec<_>) = objects.into_iter().partition(is_data);
+        let share = rows(&data) as f64 / stream.records as f64;
+        all.extend(summarize(&data, records_per_second * share)?);
+        all.extend(data.into_iter().chain(derived));
     }
     Ok(all)
+}
+
+/// As [`summarized`], for streams that follow each other. Each data file has a range of services for
+/// the whole time, as in a finished hour. So a quiet service's row group spans all of that time.
+pub fn settled(streams: &[Stream], records_per_second: f64) -> Result<Vec<Object>> {
+    let ranges = service_ranges(streams[0].profile);
+    let range_of = |service: &str| ranges.partition_point(|first| *first <= service);
+    let by_range = |stream| {
+        let range_of = &|_, service: &str| range_of(service);
+        first_merge(
+            stream,
+            &MergeOptions {
+                range_of,
+                ..BY_HOUR
+            },
+        )
+    };
+    let objects: Vec<_> = streams.par_iter().map(by_range).collect::<Result<_>>()?;
+    let objects = objects.into_iter().flatten().flatten();
+    let (data, mut all): (Vec<_>, Vec<_>) = objects.partition(is_data);
+    let records = rows(&data) as f64;
+    for files in data
+        .into_iter()
+        .into_group_map_by(|it| it.0.signal)
+        .into_values()
+    {
+        let rate = records_per_second * rows(&files) as f64 / records;
+        let covered = files.into_iter().map(|(mut entry, bytes)| {
+            Arc::make_mut(&mut entry).covered = true;
+            (entry, bytes)
+        });
+        let settle = |(_, inputs): (usize, Vec<Object>)| {
+            let files = merge_files(&inputs, &BY_HOUR)?;
+            let files = files.into_iter().map(named).collect_vec();
+            Ok([summarize(&files, rate)?, files].concat())
+        };
+        let inputs = covered.into_group_map_by(|it| range_of(it.0.services.bounds()[0]));
+        let outputs: Vec<_> = inputs.into_par_iter().map(settle).collect::<Result<_>>()?;
+        all.extend(outputs.into_iter().flatten());
+    }
+    Ok(all)
+}
+
+/// The first name of each.
+fn service_ranges(profile: Profile) -> Vec<&'static str> {
+    let services = profile.services().sorted_by_key(|it| it.name());
+    let mut traffic = 0.0;
+    let numbered = services.map(|service| {
+        traffic += service.traffic_share();
+        ((traffic * SETTLED_RANGES) as usize, service.name())
+    });
+    numbered.unique_by(|it| it.0).map(|it| it.1).collect()
+}
+
+/// The files are of one signal, which arrives at this rate.
+fn summarize(files: &[Object], rows_per_second: f64) -> Result<Vec<Object>> {
+    let mut summarizer = Summarizer::new(files[0].0.signal, Nanos::MIN);
+    for (entry, bytes) in files {
+        summarizer.add_file(entry, bytes)?;
+    }
+    let summaries = summarizer.finish(rows_per_second);
+    Ok(summaries.into_iter().map(named).collect())
+}
+
+pub fn is_data((entry, _): &Object) -> bool {
+    entry.object.kind == Kind::Data
 }
 
 /// The inputs are derived objects of one kind, signal and day.

@@ -65,9 +65,10 @@ impl<'a> Player<'a> {
         Ok(())
     }
 
-    /// Plays the other steps, each when the wall clock reaches its time.
-    pub async fn play(&self) -> Result<Lags> {
-        let (catalog, steps) = (self.join().await?, &self.tape.steps);
+    /// Plays the other steps, each when the wall clock reaches its time. The catalog is from
+    /// [`Self::join`].
+    pub async fn play(&self, catalog: Catalog) -> Result<Lags> {
+        let steps = &self.tape.steps;
         let (flushed, mut ready) = watch::channel(1);
         let flushing = stream::iter(&steps[1..])
             .map(async |step| {
@@ -97,7 +98,7 @@ impl<'a> Player<'a> {
     }
 
     /// It passes for a compactor, so that no query node stands in for one.
-    async fn join(&self) -> Result<Catalog> {
+    pub async fn join(&self) -> Result<Catalog> {
         let config = Config {
             merge_memory_bytes: Some(MERGE_MEMORY_BYTES),
             ..visitor::writer()

@@ -22,7 +22,7 @@ use futures::future::try_join_all;
 use tokio::time::sleep_until;
 use tokio_util::sync::CancellationToken;
 
-use super::args::{Args, RigArgs};
+use super::args::{Args, CrowdArgs, RigArgs};
 use super::oracle::Sent;
 use super::past::Past;
 use super::rig;
@@ -46,6 +46,9 @@ const BACKLOG_SIZE: f64 = 2.0;
 const BACKLOG_AGE: Duration = Duration::from_secs(3_600);
 /// Of eight requests each.
 const BACKLOG_SLICES_IN_FLIGHT: u64 = 256;
+
+/// The main benchmark's query nodes have so many cores for the whole crowd.
+const CORES_FOR_CROWD: usize = 24;
 
 struct Phases {
     calm: Range<Instant>,
@@ -159,7 +162,9 @@ async fn storm(
     let senders = Vec::from_iter([&live, &quiet, &backlog].into_iter().chain(&surges));
 
     let of_live = (live.stream.clone(), live.ledger.clone());
-    let trial = Trial::new(&args.crowd, &queriers, &history, past.clone(), of_live);
+    let query_cores = cluster.nodes[writers..].iter().map(|it| it.spec.cpus.len());
+    let crowd = crowd_for(query_cores.sum(), &args.crowd);
+    let trial = Trial::new(&crowd, &queriers, &history, past.clone(), of_live);
     let directing = async {
         let cpu_seconds = |cluster: &Cluster| -> f64 {
             let usages = cluster.nodes[..writers].iter().map(|it| it.usage());
@@ -176,8 +181,10 @@ async fn storm(
         anyhow::Ok((calm_cores, killed))
     };
     eprintln!(
-        "measuring for {}",
-        humantime::format_duration(args.crowd.duration)
+        "measuring for {}, with {} engineers and {} dashboards",
+        humantime::format_duration(crowd.duration),
+        crowd.engineers,
+        crowd.dashboards
     );
     let (mut sent, samples, (calm_cores, killed)) = tokio::try_join!(
         try_join_all(senders.iter().map(|sender| sender.send())),
@@ -209,6 +216,19 @@ async fn storm(
         survivors_capacity: rate as f64 / calm_cores * surviving_cores as f64,
         drained_in,
     }))
+}
+
+/// In proportion to the query nodes' cores, before any die. With no cores set aside it is as given.
+fn crowd_for(cores: usize, whole: &CrowdArgs) -> CrowdArgs {
+    let scaled = |count: usize| match cores {
+        0 => count,
+        _ => (count * cores).div_ceil(CORES_FOR_CROWD),
+    };
+    CrowdArgs {
+        engineers: scaled(whole.engineers),
+        dashboards: scaled(whole.dashboards),
+        ..whole.clone()
+    }
 }
 
 /// The writers come first, and then as many query nodes.

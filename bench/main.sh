@@ -1,0 +1,15 @@
+#!/usr/bin/env bash
+# The main benchmark at full size, laid out for 32 cores, 128 GiB of memory and 80 GiB of free disk.
+#
+#     bench/main.sh FOLDER [FLAG...]
+#
+# FOLDER holds `stratum` and `stratum-past`. The flags override those below. The first run of a
+# server makes its recording and its month, in place of any other server's. See docs/benchmarks.md.
+set -euo pipefail
+folder=$1
+shift
+# The nodes' caches and most of the month are in memory.
+export TMPDIR=${IN_MEMORY:-/dev/shm}
+exec "$folder/stratum-past" --binary "$folder/stratum" \
+    --keep "${ON_DISK:-/tmp}/stratum-past" --keep-month "$TMPDIR/stratum-past" \
+    --slowdown 3 --warm-up 20s --duration 50s --cache-size 5GiB --check-each 0 "$@"
