@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Digests slow-query logs: for each shape of request, what it cost, and what its slowest 2% waited for.
 
-To have every query logged, run a benchmark with `--logs FOLDER --flag slow-query=1ms`.
+To have every query logged, run `stratum-past --logs FOLDER`, or another benchmark with `--flag slow-query=0s` too.
 
 The log has no literals, so shapes are told by their SQL. `1` means that one service is named, and `*` any.
 A `scan` has a pattern for bodies, or was large and given up. Columns: requests; p50/p99 in ms; the means of CPU-ms
