@@ -105,9 +105,14 @@ impl Pass<'_, '_> {
         let is_purged = move |at: usize| request.is_timed_log(at) && self.findings.of(at).is_purged;
         request.neighbours(at, side).filter(move |it| {
             let other = it.row.map(|row| self.findings.of(row));
+            let is_linked = found.is_linked_to(side, it.row.is_some())
+                || other.is_some_and(|it| it.is_linked_to(side.opposite(), true));
+            // A link can match by chance, so it stands in only for an id that may be gone. That of a pair expires only
+            // if both its rows were stored.
+            let may_be_gone = other.is_none_or(|it| it.copies.min(found.copies) > 0)
+                || self.view.may_lack_any_id(&request.rows[at]);
             pairs.contains(&request.pair_with(at, side, it))
-                || found.is_linked_to(side, it.row.is_some())
-                || other.is_some_and(|it| it.is_linked_to(side.opposite(), true))
+                || is_linked && may_be_gone
                 || is_purged(at) && it.row.is_none_or(is_purged)
         })
     }
