@@ -48,6 +48,37 @@ One id for each log is the cheapest, and loses the logs of replicas that have on
 - **A double after a recovery** (seed 4,674). A file listed a block's id with its own try's holes, and at equal times that outranked the receipt which covered the block. 0.3 has the same order.
 - **A recovered store knew more than the original** (seed 1,541). The first version left out the new ids of a retry that stored nothing, but its file still listed them. Now either the whole batch has nothing to commit, or all its ids are written.
 
+- **A repeated log without a time was doubled** in 3 of the first 100,000 histories. In the piece `s x s` of `s x s x`, both ties lead to one stored time. No row can count such logs, so a tie now tells how many copies were stored together. That brings back a small part of the counts that the design deleted.
+- **That fix doubled an unchanged retry,** in 2 of the next 100,000. Two places then held one time, and the second seemed spent. A stored place now stands by itself.
+- **A second double after a recovery.** A stamped record with a name gave the try with holes the later receipt, so the first fix did not help. Such a file now keeps the receipts that it found.
+- **A link matched a new neighbour by chance,** and under a key the log was lost in silence. A link now counts only if the pair's id may be gone, which takes a row for the neighbour too. The chance is not zero: it needs two new neighbours that each equal a stored row.
+
+Each of 24 clauses was then switched off in turn, by a patch that is not kept. The model failed for each within 3,000 seeds. Six had survived its first version, until lines could change service and replicas shared pairs with the sender.
+
+| without | what broke |
+|---|---|
+| The count; noticing a drop (two clauses); rejecting in doubt; one time for one log; counting what blocks share; places for a try with rejections | 1: an acknowledged record is missing |
+| Evidence; a tie's identity; the end of a run | 1: a replica's log is left out |
+| A tombstone at the stored time; not storing in doubt; rows for expired names | 2: an unchanged retry doubles |
+| Ties; ties that count through a run; rejecting a tied log; runs through records without a time | 3: a piece is stored again |
+| Tombstones | 4: a purged log returns |
+| Links; pairs with purged logs; pairs with rejected logs; lasting pairs where a row was left out | 5: the window changes an outcome |
+| Marks; places when a receipt does not cover | A commit claims nothing, so two racing tries would both succeed |
+
+## What it costs
+
+One node in a folder took 200 blocks of 512 short logs without uids, and 5,000 others, and then its ids expired. One run each:
+
+| bytes for a row | 0.3 | now |
+|---|--:|--:|
+| data files | 9.3 | 13.2 |
+| ids, in both copies | 35.3 | 0.8 |
+| in all | 44.5 | 14.1 |
+
+Acks and CPU were not measured, since the machine was overloaded. A newly cut retry and colliding replicas now decode row groups. A backlog of logs without uids that is older than the window now costs a call to the leader for each batch.
+
+The plan was 2,000 fewer lines in `dedup` and `ingest`. It is about 370, without tests. The estimate left out the links, the adoption and the rules for rows without links, and counted on deleting the halves, the twins and the recovery's ledger.
+
 ## What is left
 
 The recovery still compares uploads by `HeldRows` and its ledger, since it reads only the files' ids and not their rows. One line keeps it safe beside the new rule: a row that an upload's commit left out has spent its stored copy.
