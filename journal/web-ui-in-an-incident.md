@@ -63,4 +63,5 @@ No rule over the values can decide that, and the web UI guesses nothing from nam
 
 ## Checks
 
-Each browser test was run against release 0.3, and failed there.
+Each new browser test was run against release 0.3, and failed there, but for the one on rollups and summaries, which guards what already held.
+The tests stand in for a snapshot's expiry with a 410, and do not wait for one.

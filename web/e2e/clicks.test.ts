@@ -115,7 +115,7 @@ test("an endpoint's link has the spans of its line, and a trace's CSV their pare
   }));
   await cluster.send("/v1/traces", spans({ "service.name": "gateway" }, all));
   const page = await open(address("/services", { service: "gateway", ...RANGE }));
-  await page.getByRole("table", { name: "Endpoints" }).getByRole("link", { name: "GET", exact: true }).click();
+  await page.getByRole("link", { name: "GET", exact: true }).click();
   await expectTotal(page, "4 spans");
 
   const [, first] = await csv(await open(`/trace/${traceId(1)}`));

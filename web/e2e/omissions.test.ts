@@ -156,3 +156,20 @@ test("a preview that skips windows does not say never", async () => {
   await page.getByText("Judged only every").waitFor();
   expect(await page.getByText("Never").count()).toBe(0);
 });
+
+test("a list with a partial page does not say that it has all", async () => {
+  await cluster.send("/v1/logs", logs({ "service.name": "gappy" }, [{ ms: Date.now() - 1000, body: "read" }]));
+  const page = await open("/logs?q=service:gappy", (page) =>
+    page.route(
+      "**/api/v1/search",
+      async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), partial: true } }),
+      { times: 1 },
+    ),
+  );
+  await expect.poll(() => page.locator(".list-end").innerText()).toMatch(/Records are missing/);
+});
+
+test("a rule says from when late records still count", async () => {
+  await cluster.save("alerts/Open", { query: "| stats count()", window: "1m", every: "1s", delay: "0s", above: 1e9 });
+  await (await open("/alerts?name=Open")).getByText(/Late records can still raise an alert .* from \d{4}-/).waitFor();
+});

@@ -57,7 +57,9 @@ test.each(["legacy", "cron"])("the page of %s measures what the list does", asyn
   const page = await open(`/services?service=${service}`);
   const lines = (name: string) => page.getByRole("table", { name }).locator("tbody tr").allInnerTexts();
   await expect.poll(() => lines("Endpoints")).toEqual([expect.stringMatching(/^work\s.*\s100%\s8 s$/)]);
-  await expect.poll(() => lines("Other spans")).toEqual([expect.stringMatching(/^step\s.*\s0%\s2 ms$/)]);
+  await expect
+    .poll(() => lines("Other spans"))
+    .toEqual([expect.stringMatching(/^step \((client|unspecified)\)\s.*\s0%\s2 ms$/)]);
 });
 
 test("the list's figures come from rollups and summaries", async () => {

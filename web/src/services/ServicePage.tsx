@@ -52,7 +52,7 @@ export function ServicePage({ service }: { service: string }) {
   const latency = useTable(measured, [filter], "p50(duration), p95(duration) by time()");
   const endpoints = useOperations(measured, filter);
   const hasOthers = present.some((kind) => !requests.kinds.includes(kind as string));
-  const others = useOperations(hasOthers ? measured : undefined, `-${filter}`);
+  const others = useOperations(hasOthers ? measured : undefined, `-${filter}`, true);
   // Counts by step come from summaries, where the exact first time would read every span.
   const versions = useTable(scope, ["resource.service.version:*"], "count() by resource.service.version, time()");
   const { data: links, error: linksError } = useCalls(scope);
@@ -165,20 +165,25 @@ function useTable(scope: api.Scope | undefined, filters: string[], stats: string
   });
 }
 
-/** A line for each name among the spans that pass the filter. */
-function useOperations(scope: api.Scope | undefined, filter: string) {
-  const all = useTable(scope, [filter], `count(), p95(duration) by name | limit ${ENDPOINTS_MAX}`);
-  const failures = useTable(scope, [filter, "status:error"], `count() by name | limit ${ENDPOINTS_MAX}`);
-  const errors = new Map(failures.data?.rows as [string | null, number][]);
+/** A line for each name among the spans that pass the filter. A call often has the name of the request that makes it. */
+function useOperations(scope: api.Scope | undefined, filter: string, namesKind = false) {
+  const groups = `by name${namesKind ? ", kind" : ""} | limit ${ENDPOINTS_MAX}`;
+  const all = useTable(scope, [filter], `count(), p95(duration) ${groups}`);
+  const failures = useTable(scope, [filter, "status:error"], `count() ${groups}`);
+  const keyOf = (row: unknown[]) => row.slice(0, namesKind ? 2 : 1) as [name: string | null, kind?: string];
+  const errors = new Map(failures.data?.rows.map((row) => [JSON.stringify(keyOf(row)), row.at(-1) as number]));
   const lines =
     failures.data &&
-    (all.data?.rows as [string | null, number, number][] | undefined)?.map(([name, count, nanos]): Line => ({
-      name: name || "(unnamed)",
-      to: rowsRoute(scope!, filter, name === null ? "-name:*" : only("name", name)),
-      count,
-      errors: errors.get(name) ?? 0,
-      nanos,
-    }));
+    all.data?.rows.map((row): Line => {
+      const [name, kind] = [keyOf(row)[0], keyOf(row)[1]?.toLowerCase()];
+      return {
+        name: (name || "(unnamed)") + (kind ? ` (${kind})` : ""),
+        to: rowsRoute(scope!, kind ? `kind:${kind}` : filter, name === null ? "-name:*" : only("name", name)),
+        count: row.at(-2) as number,
+        errors: errors.get(JSON.stringify(keyOf(row))) ?? 0,
+        nanos: row.at(-1) as number | null,
+      };
+    });
   return { lines, queries: [all, failures] };
 }
 

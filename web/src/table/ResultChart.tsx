@@ -203,6 +203,7 @@ function BarChart({ chart: { labels, measures, omitted } }: { chart: Bars }) {
   });
   const bar = ({ isDuration, cells, earlier }: Bars["measures"][number], column: number, row: number) => {
     const { least, length } = axes[column]!;
+    const place = { "--column": column + 2 } as CSSProperties;
     /** From zero to the cell, which for a negative one is leftwards. */
     const extent = (cell: unknown) => {
       const height = heightOf(cell) ?? 0;
@@ -212,9 +213,11 @@ function BarChart({ chart: { labels, measures, omitted } }: { chart: Bars }) {
       };
     };
     return (
-      <div key={column} className="measure">
-        <b className="number">{showMeasure(cells[row], isDuration)}</b>
-        <span>
+      <Fragment key={column}>
+        <b className="number measure" style={place}>
+          {showMeasure(cells[row], isDuration)}
+        </b>
+        <span className="measure" style={place}>
           {cells[row] != null && <i style={{ ...extent(cells[row]), background: `var(${seriesColor(column)})` }} />}
           {earlier[row] != null && (
             <i
@@ -224,7 +227,7 @@ function BarChart({ chart: { labels, measures, omitted } }: { chart: Bars }) {
             />
           )}
         </span>
-      </div>
+      </Fragment>
     );
   };
   return (
