@@ -26,7 +26,7 @@ The simulation saw none of this, since it made only edits that leave the firings
 
 Users lose the alerts for late records from before an edit. The preview shows those, and `judged_from` says where they begin. After a purge, a ratio can page in a group that has no late rows, and says so. A rule with over 20,000 remembered alerts fails for older late records.
 
-The change itself deleted 315 lines of the crate, net, and three kinds of search. With repeated ends, the sweep of purges and the imports of more files, the crate went from 6,977 lines to 6,941, without tests.
+The change itself deleted 315 lines of the crate, net, and three kinds of search. With repeated ends, the sweep of purges and the imports of more files, the crate went from 6,977 lines to 6,946, without tests.
 
 ## The model
 
