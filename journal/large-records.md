@@ -25,7 +25,7 @@ One number limits all values: a text keeps so many bytes, and a list or a map an
 - **Texts first, and lists only then,** was the first plan. It cuts a message of 2 KB to 256 bytes because a list of 300,000 integers lies beside it.
 - **A budget of bytes for each list or map** loses `order` from `{"dump": 2 MB, "order": 7}`, since the first member spends it all.
 
-The search is geometric and stops within 1%, so it takes about twelve attempts and not 23. Each attempt ends once it has written 1 MiB. That keeps a request of sixteen records, each of a million tiny values, within the 10 s that decoding may take.
+The search is geometric and stops within 1%, so it takes about twelve attempts and not 23. Each attempt ends once it has written 1 MiB. That keeps a request of sixteen records, each of a million tiny values, within the 10 s that decoding may take (computed, not measured).
 
 ## Resources
 
