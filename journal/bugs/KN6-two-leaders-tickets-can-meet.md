@@ -15,7 +15,7 @@ Chance remains if two leaders in a row hand out tickets for one version, of whic
 ## How it ended
 A version is now named only with tickets of the leader that wrote it.
 
-**The first attempt** had every leader write a version before it answered anyone. That deleted the most code, and failed `queries_go_on_while_looks_for_the_last_commit_fail`: while no leader can write, one must still answer queries.
+**The first attempt** (commit d0188541) had every leader write a version before it answered anyone. That deleted the most code, and failed `queries_go_on_while_looks_for_the_last_commit_fail`: while no leader can write, one must still answer queries.
 
 **The fix.** A new leader answers at once, gives no ticket, and writes a version without waiting for a commit. Nodes go on with the last ticket that they had of its predecessor, whose version they are still naming, so a takeover refuses no write. Only a node that has never heard that predecessor waits, for one write. A node whose commit is applied by a leader that it has not heard asks for a heartbeat before it goes on.
 

@@ -279,7 +279,7 @@ impl Catalog {
         }
         // Heartbeats may be seconds apart. A file's name is the last trace of the commits before it,
         // should all else be put back from a backup.
-        let (revision, ticket) = (self.link.contact.read(Contact::to_name))
+        let (revision, ticket) = (self.link.contact.read(Contact::revision_and_ticket))
             .ok_or_else(|| CatalogError::unavailable("no leader found yet"))?;
         let own = self
             .link

@@ -56,7 +56,7 @@ impl Contact {
     }
 
     /// That revision, if this node has a ticket for it.
-    pub fn to_name(&self) -> Option<(Revision, Ticket)> {
+    pub fn revision_and_ticket(&self) -> Option<(Revision, Ticket)> {
         let (revision, ticket) = (self.revision()?, self.ticket?);
         (revision.epoch == ticket.epoch).then_some((revision, ticket))
     }
