@@ -28,7 +28,8 @@ test("a number that the search misses is reported, and can be purged wherever it
     "/v1/traces",
     spans({ "service.name": "pay" }, [{ ...span, events: [{ name: `tried ${card}` }] }]),
   );
-  const page = await open("/storage?tab=purges");
+  // The dialog would be taller than this screen.
+  const page = await open("/storage?tab=purges", (it) => it.setViewportSize({ width: 375, height: 480 }));
   await dryRun(page, card);
   await press(page, "Purge 1 log");
   await afterwards(page).getByText("have been swept").waitFor();
@@ -37,6 +38,8 @@ test("a number that the search misses is reported, and can be purged wherever it
   await dryRun(page, card);
   await page.getByRole("alert").getByText("also in 2 logs and 1 span").waitFor();
   await page.getByLabel("Take the text anywhere").click();
+  await page.getByRole("dialog", { name: "Purge 2 logs" }).waitFor();
+  expect(await page.getByRole("dialog").evaluate((it) => it.getBoundingClientRect().bottom)).toBeLessThan(480);
   await press(page, "Purge 2 logs and 1 span");
   await expect.poll(() => page.getByText("have been swept").count()).toBe(2);
   await dryRun(page, card);
