@@ -103,8 +103,10 @@ async fn a_queues_consumer_is_a_suspect_only_once_it_has_stopped() {
 #[tokio::test]
 async fn a_storm_of_equal_lines_in_one_second_is_not_left_to_chance() {
     let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - HOUR);
-    let served = (0..360_000).map(|n| line(start + n / 3000 * SECOND, "info", "served", &[]));
-    bed.store(&logs_of("web", served)).await;
+    for minute in [0..180_000, 180_000..360_000] {
+        let served = minute.map(|n| line(start + n / 3000 * SECOND, "info", "served", &[]));
+        bed.store(&logs_of("web", served)).await;
+    }
     let storm = vec![line(start + 60 * SECOND, "error", "refused", &[]); 180_000];
     bed.store(&logs_of("web", storm)).await;
     // The second has over 250,000 matches.
