@@ -129,8 +129,10 @@ async fn handle(
     });
     match export::export(&node, principal, Signal::Logs, input, &head, body).await {
         Ok((ack, reply)) => {
-            // After a recovery that lost ids, equal rows may pass for a retry. No item can say so.
-            let warning = (ack.rejections().count(Rejection::EqualIsStored) > 0)
+            // These are decided only after the items' replies have been made.
+            let warning = [Rejection::EqualIsStored, Rejection::Dropped]
+                .iter()
+                .any(|&it| ack.rejections().count(it) > 0)
                 .then(|| [("warning", format!("299 Stratum \"{}\"", ack.rejections()))]);
             let json = [(CONTENT_TYPE, "application/json")];
             (ACK, PRODUCT, json, warning, reply.into_body()).into_response()
