@@ -4,8 +4,74 @@ One file for each bug that was found at commit e3ae1b8 or since: how it showed, 
 L loses data, E drops or doubles it on its way in, W gives a wrong answer, M harms a node or its other users, P breaks another promise, U began as a lead, and N was found while fixing the others.
 Of those found at c796b1d, RC is about copies and recovery, WR the write path, FI and LI `stratum ingest`, CL and AC clients and access, SQ SQL, SE searches, and UI the web UI. NX are of kinds that people report of other stores, and were found at 9246220c. [leads.md](../leads.md) has what is not yet a bug with a test.
 
-The table names one test for each, and its file has the rest. A test named `known_issue_…` shows a bug that is still open. It is expected to fail, and fails the build if it passes.
+[The known issues](../../docs/known-issues.md) say what is true today. The files of bugs that are wholly fixed are in [fixed/](fixed/).
+The last table names one test for each, and its file has the rest. A test named `known_issue_…` shows a known issue. It is expected to fail, and fails the build if it passes.
 [cost-of-fixes.md](../cost-of-fixes.md) has the measured costs, and [outside-checks.md](../outside-checks.md) the runs against the promises.
+
+## Since 27bda85b
+
+Found on release 0.3, or while its bugs were fixed. VA are of kinds that people report of other stores, VB came from trying Stratum as a new user, VC from the web UI, and VD from a run under faults. Most link to the decision that ended them.
+
+| | bug | state |
+|---|---|---|
+| [KN103](KN103-a-frozen-restore-harms-the-store.md) | A frozen restore can leave the catalog unusable | open |
+| [KN104](KN104-a-purged-log-returns-under-its-key.md) | A purged log returns in a cut retry under its own key | open |
+| [KN105](KN105-a-purged-line-returns.md) | A purged line returns by syslog or `/api/v1/lines` | open |
+| [KN106](KN106-a-restore-revives-sessions.md) | A restore revives sessions that were signed out | open |
+| [KN107](KN107-the-first-lines-of-a-stack-trace.md) | The first lines of one stack trace can be doubled or left out | open |
+| [KN108](KN108-a-left-out-document-is-created.md) | A bulk document that is left out has a successful item | open |
+| [KN109](KN109-a-certain-retry-counts-as-rejected.md) | A certain retry was counted as rejected | open |
+| [KN110](KN110-writes-wait-for-lost-ids.md) | Writes without a time wait while lost ids are restored | open |
+| [KN111](KN111-a-node-passed-its-memory.md) | A node reached 9.3 GB of its 8 GiB | open |
+| [VA1](../web-ui-in-an-incident.md) | Services hides a total outage among child spans | fixed; spans of one kind are counted together, and marked |
+| [VA2](../trace-ids-of-logs.md) | A trace's page misses logs that have its id under another name | fixed |
+| [VA3](../spans-without-an-end.md) | One span without an end makes the mean minus 208 days | fixed |
+| [VA4](../web-ui-in-an-incident.md) | "Around it" mixes the lines of all pods | fixed |
+| [VA5](../trace-ids-of-logs.md) | A trace's id without its leading zeros finds nothing | fixed |
+| [VA6](../habits-in-searches.md) | `code != 200` counts `200.0` | fixed |
+| [VA7](../habits-in-searches.md) | A span's id, or a trace's id in quotes, finds nothing | fixed; a bare id of a span gets a hint |
+| [VA8](../habits-in-searches.md) | A wildcard in double quotes excludes nothing | fixed |
+| [VA9](../habits-in-searches.md) | An attribute named `host` or `service` gets no rows and no hint | fixed |
+| [VA10](../habits-in-searches.md) | A time in the search is cut to the last hour, unsaid | fixed |
+| [VA11](../habits-in-searches.md) | MCP's `trace` cuts off the span that failed | fixed |
+| [VA12](../alerts-delivery.md) | A restarted Alertmanager never resolves the page | fixed |
+| [VA13](../two-faults-of-buckets.md) | Throttling within a 200 is taken for an outage | fixed |
+| [VA14](VA14-a-lost-boundary-file.md) | A lost boundary file has the leader repeat a PUT, in silence | open |
+| [VA15](../two-faults-of-buckets.md) | A first start fails beside 80,000 other objects | fixed |
+| [VB1](../habits-in-searches.md) | Pasted LogQL and TraceQL are taken for searches | fixed |
+| [VB2](../card-masking.md) | The supplied masking misses cards, and masks an order's id | fixed as far as patterns can |
+| [VB3](../web-ui-in-an-incident.md) | "Find the cause" chooses 7 s inside the incident | fixed |
+| [VB4](../alerts-delivery.md) | A template in a rule's description reaches the pager as it is | fixed |
+| [VB5](../small-fixes-of-inputs.md) | A throttled tenant is not named | fixed |
+| [VB6](../../README.md#try-it) | The README's first block fails when pasted | fixed; no test |
+| [VB7](../small-fixes-of-inputs.md) | Fluent Bit retries an expired document for ever | fixed; not run against Fluent Bit |
+| [VB8](../trace-ids-of-logs.md) | Datadog's `status`, `dd.service` and `dd.trace_id` are not read | fixed |
+| [VB9](../stack-traces.md) | Each frame of a stack trace is a log, and two workloads become one service | fixed; it caused KN107 |
+| [VC1](../web-ui-in-an-incident.md) | A click sorts intervals wrongly | fixed |
+| [VC2](../web-ui-in-an-incident.md) | A click on the second of two columns with one name sorts by the first | fixed |
+| [VC3](../web-ui-in-an-incident.md) | A chart draws only the last of several measures | fixed |
+| [VC4](../web-ui-in-an-incident.md) | A link from Patterns or Live differs from the screen | fixed |
+| [VC5](../web-ui-in-an-incident.md) | "Open in SQL" adds up to a minute of new records | fixed |
+| [VC6](../web-ui-in-an-incident.md) | The second editor of a dashboard loses their work | fixed |
+| [VC7](../purge-sweeps.md) | A dry run says that nothing matches while spans still have the card number | fixed |
+| [VC8](../web-ui-in-an-incident.md) | Usage shares a service's cost by lines, not by bytes | fixed |
+| [VC9](../web-ui-in-an-incident.md) | A preview of the retention stops at 100 services, unsaid | fixed |
+| [VC10](../web-ui-in-an-incident.md) | Entering a key drops a typed retention rule | fixed |
+| [VC11](../web-ui-in-an-incident.md) | An open rule's chart shows 0 while it fires | fixed |
+| [VC12](../web-ui-in-an-incident.md) | Saving after a zoom fixes the range, and the dialog of a purge misleads | fixed |
+| [VC13](../web-ui-in-an-incident.md) | An expired snapshot and a bad regular expression show raw errors | fixed |
+| [VC14](../web-ui-in-an-incident.md) | Seven small faults of the web UI | fixed |
+| [VD1](../habits-in-searches.md) | The page after a partial one repeats a row, and says that it is whole | fixed |
+| [N](../alerts-delivery.md) | No supplied alert notices that notifications fail | fixed |
+| [N](../alerts-delivery.md) | A late, finished alert may never page in an existing group | fixed |
+| [N](../alerts-delivery.md) | A damaged backlog of alerts is deleted with only a warning | fixed |
+| [N](../following-by-patterns.md) | The follower passes over lines from a clock that is a day ahead | fixed |
+| [N](../following-by-patterns.md) | The follower misses moved files with release 0.2's state, and ignores a new login | fixed |
+| [N](../stack-traces.md) | An empty `[]` ends the reading of arrays | fixed |
+| [N](../../docs/inputs.md#otlp-logs-that-state-no-level) | Logs beyond a request's 200,000th silently get no level | fixed |
+| [N](../small-fixes-of-inputs.md) | The audit writer retries any refusal for ever | fixed |
+| [N](../trace-ids-of-logs.md) | A host or a program named `info` outranks syslog's priority | fixed |
+| [N](../habits-in-searches.md) | `fields attributes \| sort attributes` ignores the shown map | fixed |
 
 ## Since 040acfe7
 
@@ -36,7 +102,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [AL20](AL20-an-empty-group-resolves-the-absent-one.md) | The end of an empty group resolves the absent one | fixed |
 | [AL21](AL21-many-groups-stop-other-services-rules.md) | One service's many groups stop other services' rules | fixed |
 | [AL22](AL22-alerts-lapse-if-their-node-dies-in-an-outage.md) | Firing alerts lapse if their node dies in an outage | fixed |
-| [AL23](AL23-a-restart-in-an-outage-leaves-a-failure-firing.md) | A restart in an outage leaves the failure alert firing | partly fixed; the rest is proved impossible |
+| [AL23](AL23-a-restart-in-an-outage-leaves-a-failure-firing.md) | A restart in an outage leaves the failure alert firing | partly fixed; the rest is undecidable |
 | [AL24](AL24-a-full-bucket-makes-a-firing-rule-say-ok.md) | A full bucket makes a firing rule say `ok` | fixed |
 | [AL25](AL25-a-field-replaces-the-rules-label.md) | A group's field replaces the rule's own label | fixed |
 | [AL26](AL26-a-new-rule-says-ok-unjudged.md) | A new rule says `ok` before it was ever judged | fixed |
@@ -66,37 +132,37 @@ A row without a file of its own links to where it was first described. Where suc
 | [CV4](CV4-new-logs-that-equal-a-stored-run.md) | New logs that equal a stored run are left out | proved impossible |
 | CV5 | Syslog loses a write at a restart | same as KN11 |
 | [CV6](../testing-loader.md) | A touched or copied file is stored again | same as KN23 |
-| [CV7](CV7-lines-that-a-load-leaves-out.md) | `stratum ingest` leaves out the first lines of a file that equals a known one | fixed as far as is possible; the rest is proved impossible |
-| [CV8](CV8-what-the-follower-loses.md) | The follower loses files that only it held, or that were moved out of its patterns | partly fixed |
+| [CV7](CV7-lines-that-a-load-leaves-out.md) | `stratum ingest` leaves out the first lines of a file that equals a known one | partly fixed; the rest is undecidable |
+| [CV8](CV8-what-the-follower-loses.md) | The follower loses files that only it held, or that were moved out of its patterns | fixed; a file that is deleted meanwhile is beyond any shipper |
 | [N](N-a-relative-pattern-takes-another-followers-files.md) | A follower takes the files of another that has the same relative pattern | fixed; caused by a fix |
 | [N](N-a-moved-file-is-found-only-once.md) | A file that was moved out of the patterns is found by one start only | fixed |
 | [N](N-set-aside-lines-after-two-changes.md) | Set-aside lines stay unsent after a follower's key and then its patterns have changed | fixed |
 | [CV9](CV9-a-purge-leaves-older-logs-and-spans.md) | A purge says `erased`, and leaves older logs and all spans | fixed |
-| [CV10](CV10-a-rule-without-a-value-says-ok.md) | A rule on a misspelt field says `ok` | partly fixed; the rest is proved impossible |
-| [CV11](CV11-a-dead-service-resolves-after-a-day.md) | A service that stays dead resolves after a day | partly fixed |
+| [CV10](CV10-a-rule-without-a-value-says-ok.md) | A rule on a misspelt field says `ok` | partly fixed; the rest is undecidable |
+| [CV11](CV11-a-dead-service-resolves-after-a-day.md) | A service that stays dead resolves after a day | partly fixed; the rest is a stated limit |
 | [CV12](CV12-overdue-windows-are-skipped.md) | Overdue windows are skipped, some in silence | fixed |
 | [CV13](CV13-the-collector-drops-what-a-refused-key-sent.md) | The Collector drops what it has acknowledged if its key is wrong, expired or revoked | fixed |
 | CV14 | The Collector drops a batch for one value | same as KN14 |
-| [CV15](CV15-shippers-give-up-at-their-defaults.md) | Other shippers give up at their defaults | partly fixed |
+| [CV15](CV15-shippers-give-up-at-their-defaults.md) | Other shippers give up at their defaults | partly fixed; the rest is another program's limit |
 | [CV16](CV16-a-rounded-range-ends-early.md) | A rounded range that ends before now is not marked | fixed |
-| [CV17](CV17-times-without-a-zone-are-read-as-utc.md) | Times without a zone are read as UTC on a node's routes, with no notice | fixed as far as is possible; the rest is proved impossible |
-| [CV18](CV18-lines-whose-time-or-level-is-ambiguous.md) | A line whose date or level has two readings may get the wrong one | open; a fix was undone |
-| [CV19](CV19-keys-alone-keep-no-trail.md) | With keys alone, a purge has no author | partly fixed |
-| [CV20](CV20-removal-at-the-provider-waits-for-the-session.md) | Someone who is removed at the provider keeps their session | open |
+| [CV17](CV17-times-without-a-zone-are-read-as-utc.md) | Times without a zone are read as UTC on a node's routes, with no notice | partly fixed; the rest is undecidable |
+| [CV18](CV18-lines-whose-time-or-level-is-ambiguous.md) | A line whose date or level has two readings may get the wrong one | undecidable |
+| [CV19](CV19-keys-alone-keep-no-trail.md) | With keys alone, a purge has no author | partly fixed; the rest is a stated limit |
+| [CV20](CV20-removal-at-the-provider-waits-for-the-session.md) | Someone who is removed at the provider keeps their session | a stated limit |
 | CV21 | A backup holds the cluster's secret | same as KN51 |
-| [CV22](CV22-a-purged-value-stays-in-old-revisions.md) | A purged value stays in the revisions of a deleted saved search | partly fixed |
+| [CV22](CV22-a-purged-value-stays-in-old-revisions.md) | A purged value stays in the revisions of a deleted saved search | fixed |
 | [N](N-an-emptied-revision-passes-for-a-deletion.md) | In a folder, a revision that is emptied during a listing passes for a deletion | fixed; caused by a fix |
 | [N](N-a-vague-pattern-purges-everything.md) | A purge by a pattern that nearly every text matches removes everything | fixed |
-| [CV23](CV23-a-warning-quotes-a-refused-export.md) | The warning about a refused export quotes a value | partly fixed |
-| CV24 | Anyone who reaches `--syslog` can write, and a node without keys trusts a local proxy that adds no header | open |
-| [CV25](CV25-looking-into-a-backup-ends-it.md) | A node that is started on a backup to look ends it as a backup | partly fixed |
+| [CV23](CV23-a-warning-quotes-a-refused-export.md) | The warning about a refused export quotes a value | partly fixed; the rest is a stated limit |
+| CV24 | Anyone who reaches `--syslog` can write, and a node without keys trusts a local proxy that adds no header | a stated limit |
+| [CV25](CV25-looking-into-a-backup-ends-it.md) | A node that is started on a backup to look ends it as a backup | partly fixed; the rest is undecidable |
 | CV26 | A log whose uid or key recurs is taken for a retry | as promised |
-| [CV27](CV27-the-collector-drops-large-or-early-logs.md) | The supplied Collector acknowledges large and early logs that are then dropped | partly fixed |
+| [CV27](CV27-the-collector-drops-large-or-early-logs.md) | The supplied Collector acknowledges large and early logs that are then dropped | fixed |
 | [CV28](CV28-lokis-400-after-a-commit.md) | One expired line makes `winston-loki` store its batch again and again | fixed |
-| [CV29](CV29-a-mistyped-store-becomes-a-new-one.md) | A mistyped `--store` becomes a second store | partly fixed |
-| [CV30](CV30-stale-answers-look-whole.md) | Stale answers of Jaeger's API look whole | partly fixed; the rest was tried and failed |
-| [CV31](CV31-patterns-come-from-a-sample.md) | Beyond a million logs, a rare pattern is not listed | partly fixed |
-| [CV32](CV32-relations-look-15-minutes.md) | A negated relation is wrong for a trace that is longer than its reach | tried and failed |
+| [CV29](CV29-a-mistyped-store-becomes-a-new-one.md) | A mistyped `--store` becomes a second store | partly fixed; the rest is undecidable |
+| [CV30](CV30-stale-answers-look-whole.md) | Stale answers of Jaeger's API look whole | partly fixed; the rest is a stated limit |
+| [CV31](CV31-patterns-come-from-a-sample.md) | Beyond a million logs, a rare pattern is not listed | partly fixed; the rest is a stated limit |
+| [CV32](CV32-relations-look-15-minutes.md) | A negated relation is wrong for a trace that is longer than its reach | a stated limit |
 | [TP1](TP1-an-ingester-leaves-a-serving-peer.md) | With keys alone, an ingester does not wait for a stopping peer that still serves | fixed; caused by a fix |
 | [TR1](TR1-apply-fails-under-a-limited-key.md) | Under a limited key, `stratum apply` fails after 16 documents | fixed |
 | [TR2](TR2-a-followed-audit-ignores-the-value.md) | `stratum audit --asked-for VALUE --follow` prints everybody's requests | fixed |
@@ -138,7 +204,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [ID6](ID6-one-block-cancels-two-under-a-key.md) | One stored block cancels two equal blocks under a key | fixed |
 | [ID7](ID7-a-cut-retry-doubles-a-repeated-line.md) | A cut retry doubles a line that its piece has twice | fixed |
 | [ID8](ID8-a-late-retry-with-an-inferred-service.md) | A late retry of logs with uids is doubled if its service is inferred | fixed |
-| [ID9](ID9-an-unreadable-file-after-a-takeover.md) | One unreadable flushed file stops every write for a minute after a takeover | partly fixed |
+| [ID9](ID9-an-unreadable-file-after-a-takeover.md) | One unreadable flushed file stops every write for a minute after a takeover | fixed |
 | [ID10](ID10-a-retry-under-another-service.md) | A retry of spans is acknowledged against a lost file of another service | fixed |
 | [ID11](ID11-a-large-late-retry-passes-the-memory.md) | One large late retry takes a node past its memory | fixed |
 | [ID12](ID12-a-lone-late-log-beside-a-rejected-one.md) | A lone late log is dropped beside a rejected one | fixed |
@@ -161,20 +227,20 @@ A row without a file of its own links to where it was first described. Where suc
 | [IN17](IN17-the-collector-trusts-a-coarse-clock.md) | The supplied Collector takes the times of a coarse clock for certain | fixed |
 | [IN18](IN18-the-collector-empties-a-deep-value-with-a-nan.md) | The supplied Collector empties a deep value that has a NaN | fixed |
 | [IN19](IN19-a-retry-of-lines-with-certain-times-is-doubled.md) | An unchanged retry of lines with certain times is stored twice | fixed |
-| [KN1](KN1-an-sdk-drops-what-outruns-its-acks.md) | An SDK that sends straight to a node drops what it logs faster than acks return | fixed for the README's settings; at an SDK's defaults no fix is possible |
+| [KN1](KN1-an-sdk-drops-what-outruns-its-acks.md) | An SDK that sends straight to a node drops what it logs faster than acks return | partly fixed; the rest is another program's limit |
 | [KN2](KN2-a-reused-key-after-the-window.md) | New logs under a reused key are dropped after the id window | fixed |
 | [KN3](KN3-late-logs-that-equal-scattered-rows.md) | Late new logs are dropped if each equals some stored row | fixed; proved impossible where ids are lost |
 | [KN4](KN4-a-flood-of-retries-is-acknowledged-unread.md) | A flood of retries is acknowledged against damaged files | fixed |
 | [KN5](KN5-a-lagging-node-makes-clients-drop-writes.md) | A node whose keys lag makes clients drop valid writes | fixed |
-| [KN6](KN6-two-leaders-tickets-can-meet.md) | Two flushes can draw one name at a takeover | partly fixed |
+| [KN6](KN6-two-leaders-tickets-can-meet.md) | Two flushes can draw one name at a takeover | fixed |
 | [KN7](N-a-cached-clock-passes-for-certain.md) | Two writers with one resource and a cached clock pass for a retry | proved impossible |
 | [KN8](N-one-stored-line-cancels-two.md) | A new piece that begins like a stored block passes for its retry | proved impossible |
 | [KN9](N-equal-openings-of-a-file.md) | A file that is replaced unseen by its old text and more passes for one that grew | proved impossible |
 | [KN10](../following.md) | The follower loses what rotation deletes while it is down | same as CV8 |
 | [KN11](../testing-inputs.md) | Syslog has no ack, so a killed node loses what it had only read | proved impossible |
 | [KN12](KN12-a-million-logs-in-a-large-block.md) | A node of 512 MiB refuses a million logs in a large block and a small one | fixed |
-| [KN13](CL4-the-collector-loses-its-queue.md) | The Collector can lose its queue to a full disk, a very small queue or a reload | no fix is possible outside the Collector |
-| [KN14](N-the-collector-drops-a-batch-for-one-value.md) | The Collector drops a JSON batch for one odd value, and a request that nginx resets | no fix is possible outside the Collector |
+| [KN13](CL4-the-collector-loses-its-queue.md) | The Collector can lose its queue to a full disk, a very small queue or a reload | another program's limit |
+| [KN14](N-the-collector-drops-a-batch-for-one-value.md) | The Collector drops a JSON batch for one odd value, and a request that nginx resets | another program's limit |
 | [KN15](N-endpoint-pointed-at-a-copy.md) | A leader cannot tell its bucket from an exact clone | proved impossible |
 | [KN16](../last-commit.md) | A restore that rolls back only `data/commits/` looks like a crash | proved impossible |
 | [KN17](RC3-recover-drops-one-of-two-histories.md) | `recover --keep-all` cannot tell apart equal records of release 0.1 in two histories | proved impossible |
@@ -186,34 +252,34 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN23](FI3-a-mirrored-or-copied-file-is-stored-again.md) | A reload stores untimed text again that was copied, packed or touched, so as to lose none | proved impossible |
 | [KN24](../following.md) | The follower stores untimed text again that was copied or packed while it was down | proved impossible |
 | [KN25](KN25-a-repeated-log-without-a-time.md) | A repeated log without any time is doubled by a cut retry | fixed |
-| [KN26](KN26-repeated-logs-in-other-cuts.md) | A block that repeats a log gets extra copies when it is retried in other cuts | partly fixed |
+| [KN26](KN26-repeated-logs-in-other-cuts.md) | A block that repeats a log gets extra copies when it is retried in other cuts | fixed |
 | [KN27](../ledger.md) | A retry by bulk or Loki with coarse times and no id is doubled | proved impossible |
 | [KN28](N-block-without-identity-is-doubled.md) | A retry without an identity is doubled | proved impossible |
 | [KN29](N-a-retry-to-the-collector-is-doubled.md) | So is one that a program sends twice to the Collector | proved impossible |
 | [KN30](N-a-half-written-line-is-doubled.md) | A line whose unseen writer pauses within it is stored half, and then whole | proved impossible |
-| [KN31](KN31-timeless-ids-have-one-copy.md) | Retries of logs without a time are doubled if ids are lost | partly fixed |
-| [KN32](KN32-a-recovery-doubles-a-killed-ingesters-upload.md) | A recovery doubles the last upload of an ingester that was killed | partly fixed |
-| [KN33](KN33-keep-all-can-double-records.md) | `recover --keep-all` can double many records, with exit code 3 | open |
+| [KN31](KN31-timeless-ids-have-one-copy.md) | Retries of logs without a time are doubled if ids are lost | fixed at level 3, but for a second loss |
+| [KN32](KN32-a-recovery-doubles-a-killed-ingesters-upload.md) | A recovery doubles the last upload of an ingester that was killed | partly fixed; the rest is undecidable |
+| [KN33](KN33-keep-all-can-double-records.md) | `recover --keep-all` can double many records, with exit code 3 | undecidable |
 | [KN34](N-an-old-recover-misreads-parsed-rows.md) | Its `recover` forgets the retries of parsed logs | of release 0.1 |
-| [KN35](KN35-retries-of-format-3.md) | A retry of what a release of format 3 stored is doubled | open |
+| [KN35](KN35-retries-of-format-3.md) | A retry of what a release of format 3 stored is doubled | a stated limit |
 | [KN36](KN36-a-receipt-forgets-its-third-range.md) | A grace that is longer than the retention, and a raised retention, can double a much retried request | fixed |
 | [KN37](KN37-extract-divides-as-an-integer.md) | A field of `extract` divides as an integer after a subquery | fixed |
-| [KN38](KN38-a-sum-of-unknown-width.md) | A sum whose width cannot be traced divides as an integer | partly fixed |
+| [KN38](KN38-a-sum-of-unknown-width.md) | A sum whose width cannot be traced divides as an integer | fixed |
 | [KN39](KN39-a-negated-list-with-slashes.md) | `-region:eu/us` excludes nothing, and says nothing | fixed |
-| [KN40](KN40-short-pasted-lines.md) | Some short pasted lines do not find themselves | partly fixed; the rest is proved impossible |
+| [KN40](KN40-short-pasted-lines.md) | Some short pasted lines do not find themselves | partly fixed; the rest is undecidable |
 | [KN41](KN41-the-shown-sql-differs.md) | The SQL that is shown for a search gives another answer | fixed |
 | [KN42](KN42-live-misses-a-row-stamped-ahead.md) | Live does not count a row that is stamped ahead, and an empty key finds nothing | fixed |
-| [KN43](KN43-logs-without-an-observed-time.md) | Among logs of one time, those without an observed time come first | partly fixed |
-| [KN44](KN44-a-dotted-capital-i.md) | A word search misses a dotted capital I | partly fixed; the rest was tried and failed |
-| [KN45](KN45-old-rows-keep-their-reading.md) | Rows of 0.1 keep their old reading until they expire | open |
+| [KN43](KN43-logs-without-an-observed-time.md) | Among logs of one time, those without an observed time come first | partly fixed; the rest is a stated limit |
+| [KN44](KN44-a-dotted-capital-i.md) | A word search misses a dotted capital I | partly fixed; the rest is a stated limit |
+| [KN45](KN45-old-rows-keep-their-reading.md) | Rows of 0.1 keep their old reading until they expire | a stated limit |
 | [KN46](LI3-the-message-gives-the-time.md) | Lines of two programs can have the same bytes and mean other times or levels | proved impossible |
 | [KN47](KN47-timeouts-lose-a-firing.md) | Five minutes of timeouts lose a rule's firing | fixed |
 | [KN48](KN48-a-run-missed-17-alerts.md) | One run of the checker missed 17 alerts, for a cause that was not confirmed | not reproduced |
 | [KN49](N-a-frozen-leader-confirms-an-old-snapshot.md) | A node that is frozen with all its clocks can give a stale answer that is older than the limit | proved impossible |
-| [KN51](KN51-a-backups-secret-follows-the-catalog.md) | A backup's secret can follow the live catalog | partly fixed |
-| [KN52](KN52-a-killed-node-hides-a-change.md) | A killed node may have made a change unrecorded | partly fixed |
-| [KN50](KN50-a-rare-job-is-blamed.md) | "Find the cause" can blame an hourly job's usual errors in a young store | partly fixed; the rest is proved impossible |
-| [KN53](../purges.md) | In a very large store, a purge takes hours or days to erase | open |
+| [KN51](KN51-a-backups-secret-follows-the-catalog.md) | A backup's secret can follow the live catalog | fixed |
+| [KN52](KN52-a-killed-node-hides-a-change.md) | A killed node may have made a change unrecorded | partly fixed; the rest is a stated limit |
+| [KN50](KN50-a-rare-job-is-blamed.md) | "Find the cause" can blame an hourly job's usual errors in a young store | partly fixed; the rest is undecidable |
+| [KN53](../purges.md) | In a very large store, a purge takes hours or days to erase | a stated limit |
 | [KN54](KN54-own-traces-keep-values.md) | Stratum's own traces keep the values that a search asked for | fixed |
 | [KN55](KN55-a-folder-of-0.1-stays-open.md) | A folder that release 0.1 made stays open to every local user | fixed |
 | [KN56](KN56-queries-time-out-in-the-storm.md) | In the storm benchmark about half of the queries time out, which is more than with release 0.1 | open |
@@ -224,27 +290,27 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN61](../admission.md) | Thousands of large retries take much of an overloaded node's CPU | open |
 | [KN62](../registrars.md) | A store with one shard of ids keeps it, which limits it to about a million records a second | open |
 | [KN63](KN63-queries-fail-while-data-files-are-refused.md) | Queries fail if the leader dies while the bucket refuses only data files | fixed |
-| [KN64](KN64-dependencies-of-a-busy-store.md) | Jaeger's UI cannot show the dependencies of a busy store | partly fixed |
+| [KN64](KN64-dependencies-of-a-busy-store.md) | Jaeger's UI cannot show the dependencies of a busy store | partly fixed; the rest is a stated limit |
 | [KN65](N-the-leader-grows-in-a-soak.md) | Under steady queries, the heap grows by 1 to 2 MiB a minute | open |
 | [KN66](N-smallest-node-passes-its-memory.md) | Nodes of 256 MiB or less can reach about 310 MiB. Give a node 512 MiB | open |
-| [KN67](KN67-the-catalogs-entries-are-not-budgeted.md) | The catalog's entries are not budgeted, so a large node can pass `--memory` | partly fixed |
-| [KN68](KN68-two-leaders-without-conditions.md) | If the bucket ignores conditional PUTs, two leaders can write, and the store needs `stratum recover` | open |
+| [KN67](KN67-the-catalogs-entries-are-not-budgeted.md) | The catalog's entries are not budgeted, so a large node can pass `--memory` | partly fixed; the rest is open |
+| [KN68](KN68-two-leaders-without-conditions.md) | If the bucket ignores conditional PUTs, two leaders can write, and the store needs `stratum recover` | the bucket's fault |
 | [KN69](KN69-a-tiny-disks-reserve.md) | On a tiny full disk, the catalog can use up its reserve | fixed |
-| [KN70](KN70-quiet-services-outrun-the-compactors.md) | A sudden backlog of small requests outruns the compactors, and most senders are then refused for 20 s | partly fixed |
-| [KN71](CL7-the-collector-on-a-narrow-link.md) | A Collector's backlog may never drain over a link of under 140 kbit/s for each queue | no fix is possible outside the Collector |
+| [KN70](KN70-quiet-services-outrun-the-compactors.md) | A sudden backlog of small requests outruns the compactors, and most senders are then refused for 20 s | partly fixed; the rest is a stated limit |
+| [KN71](CL7-the-collector-on-a-narrow-link.md) | A Collector's backlog may never drain over a link of under 140 kbit/s for each queue | another program's limit |
 | [KN72](U09-unexplained-runs.md) | A few slow requests and panics in old runs were never explained | not reproduced |
 | [KN73](../real-machines.md) | At the full design load, a trace by its id can take over 2 s | open |
 | [KN74](N-acks-fall-under-overload.md) | Under fivefold overload, acks fall to 64 to 74% of their peak, against a promise of 80% | open |
-| [KN75](KN75-a-flood-keeps-out-quiet-services.md) | In a storm, quiet services' large requests are refused too | partly fixed |
+| [KN75](KN75-a-flood-keeps-out-quiet-services.md) | In a storm, quiet services' large requests are refused too | partly fixed; the rest is a stated limit |
 | [KN76](../leads.md) | The known issues omit losses, doubles and wrong answers | same as WP7 |
 | [KN77](KN77-late-retries-count-as-rejected.md) | True retries are counted as rejected after the id window | fixed |
 | [KN78](N-rare-statements-fail-unnamed.md) | A little valid SQL gets a 400 | open |
 | [KN79](../testing-upgrade.md) | Its cursors do not cross a rolling upgrade | of release 0.1 |
-| [KN80](N-a-query-waits-for-a-flood.md) | A client that connects as a flood of connections begins waits up to 3 s | partly fixed |
-| [KN81](KN81-the-first-query-of-an-outage-waits.md) | In an outage of the bucket, a restarted node's first query takes up to 12 s to fail | partly fixed |
+| [KN80](N-a-query-waits-for-a-flood.md) | A client that connects as a flood of connections begins waits up to 3 s | partly fixed; the rest is undecidable |
+| [KN81](KN81-the-first-query-of-an-outage-waits.md) | In an outage of the bucket, a restarted node's first query takes up to 12 s to fail | partly fixed; the rest is undecidable |
 | [KN82](KN82-6m-is-six-minutes.md) | A retention of `6m` is six minutes to the API and to `serve` | fixed |
 | [KN83](KN83-a-clean-stop-logs-an-error.md) | A leader that stops cleanly may log an error, though nothing is lost | fixed |
-| [N](N-a-slow-registrar-is-kept.md) | A registrar that answers just in time is never replaced | open |
+| [KN102](N-a-slow-registrar-is-kept.md) | A registrar that answers just in time is never replaced | open |
 | [N](N-a-stale-look-up-is-a-503-at-once.md) | A node that is stale for a moment gives a 503 for a trace that it lacks | fixed |
 | [KN84](../other-stores.md) | No cloud's own storage has been used | open |
 | [KN85](../real-machines.md) | No test has lasted over an hour | open |
@@ -297,7 +363,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [OP6](OP6-a-backup-deletes-lost-documents.md) | A backup deletes the only copy of documents that the store has lost | fixed |
 | [OP7](OP7-a-killed-backup-ends-the-way-back.md) | A killed backup raises the format of the last finished one | fixed |
 | [OP8](OP8-keep-all-deletes-a-backups-newest-files.md) | `recover --keep-all` deletes the newest files of a backup | fixed |
-| [OP9](OP9-a-resend-after-a-salvage-undoes-a-purge.md) | A resend after a recovery brings back purged logs that state no time | partly fixed |
+| [OP9](OP9-a-resend-after-a-salvage-undoes-a-purge.md) | A resend after a recovery brings back purged logs that state no time | fixed at level 3 |
 | [OP10](OP10-a-resend-doubles-unnamed-kubernetes-logs.md) | A resend after a loss of ids doubles logs that 0.1 stored without a service | fixed |
 | [OP11](OP11-a-paused-backup-deletes-live-documents.md) | A paused backup deletes the documents of the restored store | fixed |
 | [OP12](OP12-doctor-passes-stale-reads.md) | `doctor` passes a bucket whose reads are stale | fixed |
@@ -310,7 +376,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [OS2](OS2-a-409-leaves-a-hole-in-the-log.md) | A 409 at a takeover leaves a hole in the catalog's log | same as OS1 |
 | [OS3](OS3-a-409-loses-the-logs-key.md) | A 409 to the PUT of the log's key stops the store at a later crash | same as OS1 |
 | [OS4](OS4-one-held-object-stops-all-erasure.md) | One object that cannot be deleted stops all erasure | fixed |
-| [TJ2](TJ2-one-held-checkpoint-stops-all-erasure.md) | One checkpoint or commit's copy that cannot be deleted stops all erasure | partly fixed |
+| [TJ2](TJ2-one-held-checkpoint-stops-all-erasure.md) | One checkpoint or commit's copy that cannot be deleted stops all erasure | partly fixed; the rest is a stated limit |
 | [N](N-a-held-checkpoint-fails-a-recovery.md) | An object that cannot be deleted fails a recovery | fixed |
 | [N](N-a-backup-guards-what-a-rule-has-dropped.md) | A backup is refused for the last copy of records that a rule has dropped | fixed; caused by a fix |
 | [OS5](OS5-an-empty-first-page.md) | An empty first page of a listing keeps a node from starting | fixed |
@@ -326,7 +392,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [PG9](PG9-a-purge-removes-later-equal-records.md) | A running purge removes equal records that were stored after it | fixed |
 | [PG10](PG10-erased-leaves-an-expired-record-in-a-rollup.md) | `erased` leaves an expired record in a rollup | fixed |
 | [PG11](PG11-usage-leaves-out-tenants.md) | Usage leaves out the tenants beyond a hundred | fixed |
-| [PG12](PG12-a-rule-that-dropped-nothing-refuses-old-records.md) | A rule that dropped nothing refuses old records for good | partly fixed |
+| [PG12](PG12-a-rule-that-dropped-nothing-refuses-old-records.md) | A rule that dropped nothing refuses old records for good | partly fixed; the rest is open |
 | [PG13](PG13-a-wrong-clock-empties-answers-under-a-rule.md) | With a rule, a wrong bucket clock empties answers without marking them | fixed |
 | [PG14](PG14-keep-all-purges-later-records.md) | `recover --keep-all` purges records that were stored after a purge | same as PG9 |
 | [PR1](PR1-rfc-5424-loses-the-texts-level.md) | An RFC 5424 message loses the level that its text states | fixed |
@@ -381,13 +447,13 @@ A row without a file of its own links to where it was first described. Where suc
 | [TE2](TE2-the-trail-does-not-read-a-batch.md) | The trail does not read an MCP batch | fixed; caused by a fix |
 | [TE3](TE3-a-shorter-period-pages-for-the-past.md) | Shortening a rule's `every` pages for the past | fixed; caused by a fix |
 | [TE4](TE4-a-rule-with-fields-fires-for-ever.md) | After the upgrade, a rule whose `fields` hides a group fires for healthy services | fixed; caused by a fix |
-| [TE5](TE5-a-late-log-pages-for-removed-rows.md) | A late log pages for windows whose rows were since purged or expired | partly fixed; caused by a fix |
-| [TF1](TF1-the-collector-cuts-records-that-fit.md) | The supplied Collector cuts records that fit | partly fixed; caused by a fix |
+| [TE5](TE5-a-late-log-pages-for-removed-rows.md) | A late log pages for windows whose rows were since purged or expired | partly fixed; the rest is undecidable; caused by a fix |
+| [TF1](TF1-the-collector-cuts-records-that-fit.md) | The supplied Collector cuts records that fit | fixed; caused by a fix |
 | [TF2](TF2-a-first-word-becomes-the-service.md) | The first word of a syslog message without a header becomes its service | fixed; caused by a fix |
 | [TF3](TF3-rsyslogs-disk-queue-cuts-a-line-at-a-nul.md) | rsyslog's new settings cut a line at a NUL | fixed; caused by a fix |
 | [TF4](TF4-an-older-follower-skips-rotated-files.md) | The follower of 0.2 skips rotated files if a new one made its state | fixed; caused by a fix |
 | [TK1](TK1-a-stop-loses-a-steady-senders-syslog.md) | A clean stop loses many of a steady syslog sender's messages | fixed |
-| [TK8](TK8-a-stop-is-not-shown-while-a-write-waits.md) | A node that stops while it cannot store goes on accepting syslog | fixed, but for a node that loses its disk too, where that is proved impossible |
+| [TK8](TK8-a-stop-is-not-shown-while-a-write-waits.md) | A node that stops while it cannot store goes on accepting syslog | partly fixed; the rest is another program's limit |
 | [TK2](TK2-a-loki-line-beats-its-labels.md) | A Loki line destroys the labels `service.name` and `host.name`, and beats its metadata's ids | fixed |
 | [TK9](TK9-a-time-without-seconds.md) | A time of ISO 8601 without seconds is not read | fixed |
 | [TM1](TM1-the-collector-drops-logs-that-it-used-to-cut.md) | The supplied Collector drops large logs that it used to cut | fixed; caused by a fix |
@@ -397,7 +463,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TG1](TG1-a-returning-node-ends-an-alert-at-a-false-time.md) | A returning node ends an alert again, at a time when it still fired | fixed; caused by a fix |
 | [TG2](TG2-a-late-start-has-a-later-windows-value.md) | A start that is delivered late has a later window's value | fixed; caused by a fix |
 | [TO1](TO1-an-unrelated-purge-fails-every-rule.md) | After an unrelated purge, a restart fails every rule | fixed; caused by a fix |
-| [TO2](TO2-a-narrower-purge-erases-more-history.md) | A purge that is narrowed by a term erases unrelated rules' histories | partly fixed; caused by a fix |
+| [TO2](TO2-a-narrower-purge-erases-more-history.md) | A purge that is narrowed by a term erases unrelated rules' histories | fixed; caused by a fix |
 | [TO3](TO3-a-state-that-is-readable-again-repeats-alerts.md) | A state that is readable again repeats a finished alert, and ends one that holds | fixed; caused by a fix |
 | [TP3](TP3-a-purge-erases-other-services-histories.md) | A purge for one service erases the histories of rules that do not read it | fixed; caused by a fix |
 | [TQ3](TQ3-another-services-retention-fails-a-rule.md) | Another service's retention keeps missed windows from firing, and fails the rule | fixed; caused by a fix |
@@ -408,40 +474,40 @@ A row without a file of its own links to where it was first described. Where suc
 | [TM6](TM6-a-line-after-many-nuls.md) | rsyslog loses the line after a large hole of NULs | fixed |
 | [TO4](TO4-an-aborted-worker-loses-a-permit.md) | Slow regex searches in a burst of writes can leave a node whose queries time out, even once it is idle | fixed; caused by a fix |
 | [TG3](TG3-a-clock-ahead-rounds-30-seconds-to-an-hour.md) | With the bucket's clock ahead, a rounded `now-30s` starts up to an hour early | fixed |
-| [TH1](TH1-a-cut-retry-of-older-logs-undoes-a-purge.md) | A cut retry of logs that 0.2 stored brings purged ones back | partly fixed; caused by a fix |
+| [TH1](TH1-a-cut-retry-of-older-logs-undoes-a-purge.md) | A cut retry of logs that 0.2 stored brings purged ones back | fixed, but for its cost, which is open; caused by a fix |
 | [TH2](TH2-a-copy-of-a-store-with-a-mount-is-refused.md) | A full copy of a store whose `data/` is a mount is refused | fixed; caused by a fix |
 | [TH3](TH3-the-fix-of-a-disk-outage-does-nothing.md) | The fix of TC7 does nothing in the merged build | same as TC7 |
-| [TI1](TI1-a-retry-with-another-level.md) | Under a rule, a retry with another level is judged by the wrong rule | partly fixed; caused by a fix |
+| [TI1](TI1-a-retry-with-another-level.md) | Under a rule, a retry with another level is judged by the wrong rule | fixed; caused by a fix |
 | [TN1](TN1-a-recovered-receipt-hides-its-row.md) | After a recovery, under a rule, a retry doubles logs with a uid and undoes a purge | fixed; caused by a fix |
 | [TN2](TN2-a-retry-without-its-observed-time.md) | Under a rule, a log that comes again without its observed time is doubled or undoes a purge | fixed; caused by a fix |
 | [TN3](TN3-fresh-writes-wait-for-a-retrys-search.md) | Under a rule, fresh writes wait for the reads of a retry in their batch | fixed; caused by a fix |
 | [TN4](TN4-registrars-of-one-node-refuse-a-large-request.md) | A node with several registrars refuses one large request for ever | fixed |
 | [TP2](TP2-a-recovery-moves-the-time-of-a-dropped-log.md) | After a recovery, a resend of logs that a rule has dropped is acknowledged and not stored | fixed |
-| [TU1](TU1-purged-lines-return-in-another-reading.md) | Under a rule, purged lines return if they come again in another reading | partly fixed; caused by a fix |
+| [TU1](TU1-purged-lines-return-in-another-reading.md) | Under a rule, purged lines return if they come again in another reading | fixed; caused by a fix |
 | [TU2](TU2-a-piece-takes-an-older-blocks-stamps.md) | Under a rule, a cut retry doubles logs without a time if an older block had the same lines | fixed; caused by a fix |
-| [TU3](TU3-purged-logs-without-a-time-return.md) | Under a rule, purged logs with neither a uid nor a time return if 0.2 stored them, or in another order | partly fixed; caused by a fix |
-| [TU4](TU4-an-older-leader-strips-the-stamps.md) | Once 0.2 has led, a second resend of dropped logs is acknowledged and not stored | partly fixed |
+| [TU3](TU3-purged-logs-without-a-time-return.md) | Under a rule, purged logs with neither a uid nor a time return if 0.2 stored them, or in another order | fixed; caused by a fix |
+| [TU4](TU4-an-older-leader-strips-the-stamps.md) | Once 0.2 has led, a second resend of dropped logs is acknowledged and not stored | fixed |
 | [TU5](TU5-a-service-name-of-bytes.md) | Under a rule, logs that 0.1 stored with a service name of bytes are doubled, or return from a purge | fixed; caused by a fix |
 | [TU6](TU6-a-lost-race-describes-the-row.md) | After a recovery, a resend that had lost a race decides whether a log counts as dropped | fixed; caused by a fix |
 | [TU7](TU7-fresh-writes-with-old-lines-take-turns.md) | Under a rule, fresh writes that share old lines without a time take turns | fixed; caused by a fix |
 | [TU8](TU8-a-large-resend-gets-a-413.md) | A large request gets a 413 when it is resent after a rule has dropped its logs | fixed; caused by a fix |
-| [TU9](TU9-a-piece-without-times-between-rejected-logs.md) | A cut retry doubles logs without a time, and undoes their purge, if a rule rejects their neighbours | open |
+| [TU9](TU9-a-piece-without-times-between-rejected-logs.md) | A cut retry doubles logs without a time, and undoes their purge, if a rule rejects their neighbours | fixed |
 | [UC1](UC1-a-racing-retry-beside-a-later-block.md) | A racing retry doubles logs without a time if another node has just stored the same lines | fixed; caused by a fix |
-| [UC2](UC2-a-piece-outlasts-its-rows.md) | A piece that was retried before its block was dropped and resent doubles logs without a time | tried and failed; caused by a fix |
-| [UC3](UC3-pieces-from-both-ends-of-a-dropped-block.md) | Two pieces from opposite ends of a dropped block both store the logs that they share | tried and failed; caused by a fix |
-| [UC4](UC4-a-repeated-log-returns-after-two-drops.md) | A purged log that a block repeats returns after two drops and three cut retries | open; caused by a fix |
+| [UC2](UC2-a-piece-outlasts-its-rows.md) | A piece that was retried before its block was dropped and resent doubles logs without a time | fixed; caused by a fix |
+| [UC3](UC3-pieces-from-both-ends-of-a-dropped-block.md) | Two pieces from opposite ends of a dropped block both store the logs that they share | fixed; caused by a fix |
+| [UC4](UC4-a-repeated-log-returns-after-two-drops.md) | A purged log that a block repeats returns after two drops and three cut retries | fixed; caused by a fix |
 | [TQ2](TQ2-purged-logs-return-between-refused-ones.md) | Purged logs come back in a cut retry if a rule rejects their neighbours | fixed |
-| [TQ7](TQ7-a-log-beside-a-refused-one-is-doubled.md) | The log at the edge of a piece is doubled if a rule rejected its one neighbour there | open |
+| [TQ7](TQ7-a-log-beside-a-refused-one-is-doubled.md) | The log at the edge of a piece is doubled if a rule rejected its one neighbour there | fixed at level 3 |
 | [N](N-counts-make-up-for-stored-ids.md) | A file can name other ids than its commit added | fixed; caused by a fix |
 | [TN5](TN5-a-late-retry-matches-dropped-rows.md) | After the id window, a retry is acknowledged against rows that a rule has dropped | fixed |
 | [TN6](TN6-a-cut-off-ingester-undoes-a-purge.md) | An ingester that is briefly cut off stores purged logs again | fixed |
 | [TI2](TI2-an-older-leader-strips-the-mark-of-holes.md) | A leader of 0.2 strips a receipt's mark of holes | fixed |
 | [TI3](TI3-a-resend-moves-a-shared-receipt.md) | After one resend under a rule, a request's other logs are acknowledged though they are gone | fixed |
-| [TI5](TI5-an-older-block-under-a-key-is-doubled.md) | A whole block whose ids 0.2 has deleted is doubled if it has a key | fixed; the rest is impossible; caused by a fix |
+| [TI5](TI5-an-older-block-under-a-key-is-doubled.md) | A whole block whose ids 0.2 has deleted is doubled if it has a key | partly fixed; the rest is undecidable; caused by a fix |
 | [TH4](TH4-read-errors-double-a-keyed-retry.md) | Three seconds of a folder's read errors double a keyed retry | fixed; caused by a fix |
 | [TK3](TK3-a-link-names-no-tenant.md) | A link names no tenant, and shows another's rows | fixed |
 | [TK4](TK4-an-open-page-lacks-a-new-rule.md) | The Alerts page, left open, never shows a rule that was saved since | fixed |
-| [TK5](TK5-late-rows-are-missing-from-a-live-csv.md) | In Live, listed rows are missing from the CSV and the link | partly fixed |
+| [TK5](TK5-late-rows-are-missing-from-a-live-csv.md) | In Live, listed rows are missing from the CSV and the link | partly fixed; the rest is a stated limit |
 | [TK6](TK6-a-panels-parsed-rows-lead-nowhere.md) | A panel's rows with `parse` lead to no record, and a parsed `time` breaks the dashboard | fixed |
 | [TK7](TK7-a-panel-shows-one-of-several-figures.md) | A panel whose `fields` hides its group shows one figure as the whole answer | fixed |
 | [TJ6](TJ6-a-backup-takes-an-emptied-revision-for-a-deletion.md) | A backup takes a revision that a purge has just emptied for a deletion | fixed; caused by a fix |
@@ -453,7 +519,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [WE6](WE6-a-negative-number-is-exported-as-text.md) | An attribute of -5 is exported as `'-5` | fixed |
 | [TI4](TI4-a-late-reading-sets-now-back.md) | A late reading of the bucket's clock sets `now` back | fixed |
 | [TJ1](TJ1-an-unset-variable-between-stars-purges-all.md) | An unset variable between stars, or in a regex, purges every log | fixed |
-| [TJ3](TJ3-a-recovery-purges-later-equal-logs.md) | A recovery purges acknowledged logs that equal purged ones | partly fixed; the rest is proved impossible |
+| [TJ3](TJ3-a-recovery-purges-later-equal-logs.md) | A recovery purges acknowledged logs that equal purged ones | partly fixed; the rest is undecidable |
 | [TP4](TP4-a-put-back-upload-undoes-a-purge.md) | Purged logs return from an uncommitted upload that is put back after a recovery | fixed; caused by a fix |
 | [TP5](TP5-a-held-object-stops-a-restore.md) | One object that cannot be deleted keeps a backup from being restored | fixed |
 | [TP7](TP7-a-repeated-purge-overtakes-a-held-one.md) | A purge that is sent again says `erased` beside a held copy of a commit | fixed; caused by a fix |
@@ -469,42 +535,42 @@ A row without a file of its own links to where it was first described. Where suc
 | [TV3](TV3-left-syslog-holds-up-purges.md) | Left syslog holds up every purge if ingesters have no other role and no `--syslog` | fixed; caused by a fix |
 | [TV4](TV4-a-purge-that-matches-nothing-erases-a-narrowing-term.md) | A purge of spans that matches nothing can erase a term that only narrows it | fixed |
 | [UB1](UB1-a-card-number-with-spaces-stays.md) | A card number with spaces stays in revisions and alerts, if its purge has a second term | fixed; caused by a fix |
-| [UB2](UB2-a-hosts-name-passes-for-an-id.md) | A host's name that only narrows a purge is erased from alerts and revisions | partly fixed; caused by a fix |
+| [UB2](UB2-a-hosts-name-passes-for-an-id.md) | A host's name that only narrows a purge is erased from alerts and revisions | fixed; caused by a fix |
 | [UB3](UB3-a-purge-erases-the-group-that-it-spares.md) | A purge erases the alerts of the group that its negated term spares | fixed; caused by a fix |
-| [UB4](UB4-a-mark-is-lost-with-an-alternative.md) | A purged value stays after an edit that drops one alternative of the purge's search | open; caused by a fix |
+| [UB4](UB4-a-mark-is-lost-with-an-alternative.md) | A purged value stays after an edit that drops one alternative of the purge's search | fixed; caused by a fix |
 | [UB5](UB5-a-mark-follows-a-key-for-ever.md) | After a purge of `log_type:query`, saved searches never keep an earlier revision again | fixed; caused by a fix |
 | [UB6](UB6-an-anchor-lets-a-vague-pattern-pass.md) | A purge takes patterns that match nearly any text, if they have an anchor | fixed; caused by a fix |
-| [UB7](UB7-a-rule-for-warnings-hides-a-flood.md) | Under a rule for warnings, "Find the cause" misses a flood of errors that no rule hides | partly fixed; caused by a fix |
+| [UB7](UB7-a-rule-for-warnings-hides-a-flood.md) | Under a rule for warnings, "Find the cause" misses a flood of errors that no rule hides | fixed; caused by a fix |
 | [UB8](UB8-an-escaped-value-stays.md) | A purged name such as `José` stays in revisions that a client wrote with escapes | fixed |
-| [UB9](UB9-ties-lose-their-order-outside-a-subquery.md) | The order of logs of one time does not carry out of a subquery | open; caused by a fix |
-| [UB10](UB10-purges-overwrite-a-mark.md) | Purges that are sent together overwrite each other's offsets in a mark | open; caused by a fix |
-| [UB11](UB11-values-opens-a-list-in-logfmt.md) | After `parse logfmt`, `/values` lists members of `ids=[1,2]` that no filter finds | open |
+| [UB9](UB9-ties-lose-their-order-outside-a-subquery.md) | The order of logs of one time does not carry out of a subquery | fixed; caused by a fix |
+| [UB10](UB10-purges-overwrite-a-mark.md) | Purges that are sent together overwrite each other's offsets in a mark | fixed; caused by a fix |
+| [UB11](UB11-values-opens-a-list-in-logfmt.md) | After `parse logfmt`, `/values` lists members of `ids=[1,2]` that no filter finds | fixed |
 | [TV5](TV5-a-log-by-two-routes-is-not-stored-again.md) | A dropped log that came by two routes at two levels is acknowledged and not stored | fixed |
 | [N](N-a-bad-syslog-key-raises-no-alert.md) | A node whose `--syslog-key` is bad at its start raises no alert | fixed; caused by a fix |
 | [N](N-a-node-is-ready-before-its-syslog-port.md) | A node says that it is ready just before its port for syslog opens | fixed; caused by a fix |
 | [TX3](TX3-a-paused-ingester-misses-a-drop.md) | An ingester that slept through a shortened retention acknowledges logs that no query can see | fixed |
 | [N](N-a-tail-repeats-an-adopted-retry.md) | A live tail repeats dropped logs when a leader adopts the upload of their retry | fixed |
 | [N](N-an-id-token-with-several-audiences.md) | Nobody can sign in if the provider names several audiences | fixed |
-| [TS2](TS2-a-recovery-keeps-a-stale-ingesters-upload.md) | A recovery brings purged logs back from the upload of an ingester that had not heard of the purge | partly fixed |
+| [TS2](TS2-a-recovery-keeps-a-stale-ingesters-upload.md) | A recovery brings purged logs back from the upload of an ingester that had not heard of the purge | fixed at level 3 |
 | [TS3](TS3-a-restore-leaves-the-backups-snapshot.md) | A restore leaves the backup's snapshot, and a purged value stays in it | fixed; caused by a fix |
-| [TS4](TS4-a-backup-lacks-the-marks-of-revisions.md) | A backup lacks the marks of revisions that quote a purged value | partly fixed |
+| [TS4](TS4-a-backup-lacks-the-marks-of-revisions.md) | A backup lacks the marks of revisions that quote a purged value | fixed |
 | [TS5](TS5-a-readable-state-has-old-windows-judged-anew.md) | When a rule's state is readable again, an edit has earlier windows judged anew | fixed |
-| [TW1](TW1-a-backlog-ends-an-alert-that-fires.md) | After a restart, a backlog tells a webhook `resolved` for alerts that fire | partly fixed; caused by a fix |
+| [TW1](TW1-a-backlog-ends-an-alert-that-fires.md) | After a restart, a backlog tells a webhook `resolved` for alerts that fire | partly fixed; the rest is a stated limit; caused by a fix |
 | [TW2](TW2-a-lost-reply-gives-up-alerts.md) | One lost reply to the write of a backlog has alerts given up | fixed; caused by a fix |
 | [TW3](TW3-a-purge-misses-a-backlog-on-its-way.md) | A purge misses the alerts that are being moved into a backlog | fixed; caused by a fix |
 | [TW4](TW4-a-long-preview-misses-counts-and-rates.md) | A long preview misses firings of a rate, a sum or many groups, and says that there are no more | fixed; caused by a fix |
 | [TW5](TW5-backlogs-make-purges-time-out.md) | A large backlog of alerts makes every purge time out | fixed; caused by a fix |
-| [TW6](TW6-a-deleted-rule-forgets-a-purge.md) | Deleting a rule forgets a purge's marks, and its alert is sent with the value | partly fixed |
+| [TW6](TW6-a-deleted-rule-forgets-a-purge.md) | Deleting a rule forgets a purge's marks, and its alert is sent with the value | fixed |
 | [TW7](TW7-a-node-drops-alerts-for-a-receiver-it-lacks.md) | A node that lacks a receiver drops its alerts in silence if they fill half the quota | fixed; caused by a fix |
-| [TW8](TW8-a-relation-has-a-purge-or-an-edit-page-for-the-past.md) | With a relation, a purge of spans or an edit pages for past windows | partly fixed; caused by a fix |
+| [TW8](TW8-a-relation-has-a-purge-or-an-edit-page-for-the-past.md) | With a relation, a purge of spans or an edit pages for past windows | partly fixed; the rest is undecidable; caused by a fix |
 | [TW9](TW9-two-patterns-pass-for-overlapping.md) | A retention of `dev-*` fails a rule on `prod-*`, and hides its silence | fixed; caused by a fix |
 | [TW11](TW11-one-backlog-blocks-the-others.md) | A backlog that the bucket will not delete is sent for ever, and blocks the others | fixed; caused by a fix |
 | [TW14](TW14-a-slow-alertmanager-ends-finished-alerts-at-once.md) | If sending takes over 2 s, Alertmanager holds finished alerts too briefly to page | fixed |
 | [TW10](TW10-a-backup-misses-alerts-that-are-being-moved.md) | A backup lacks the alerts that are moved into a backlog while it runs | fixed; caused by a fix |
-| [TW12](TW12-a-backups-snapshot-holds-every-backlog.md) | A backup's snapshot holds every backlog of alerts, so its restore can pass `--memory` | open; caused by a fix |
-| [TW13](TW13-many-alerts-stop-late-records.md) | After 20,000 alerts of a rule, late records of earlier windows are not judged | partly fixed; caused by a fix |
-| [UA2](UA2-a-late-log-lets-an-edit-reach-back.md) | After a long outage, another service's late log has an edited rule page for an old burst | open; caused by a fix |
-| [UA3](UA3-a-changed-group-pages-in-other-windows.md) | A late log lets an edit page for its group in other windows too | open |
+| [TW12](TW12-a-backups-snapshot-holds-every-backlog.md) | A backup's snapshot holds every backlog of alerts, so its restore can pass `--memory` | fixed; caused by a fix |
+| [TW13](TW13-many-alerts-stop-late-records.md) | After 20,000 alerts of a rule, late records of earlier windows are not judged | partly fixed; the rest is a stated limit; caused by a fix |
+| [UA2](UA2-a-late-log-lets-an-edit-reach-back.md) | After a long outage, another service's late log has an edited rule page for an old burst | fixed; caused by a fix |
+| [UA3](UA3-a-changed-group-pages-in-other-windows.md) | A late log lets an edit page for its group in other windows too | fixed |
 | [UA4](UA4-late-rows-after-an-outage-hide-earlier-ones.md) | After a long outage, further late logs hide those of the outage from an edited rule | fixed; caused by a fix |
 | [UA5](UA5-a-purge-of-spans-hides-a-relations-alerts.md) | A purge of any span hides the `below` alerts of a rule with a relation | fixed; caused by a fix |
 | [UA6](UA6-alertmanager-gets-no-end-after-an-outage.md) | After an outage of over ten minutes, Alertmanager is not sent an alert's end | fixed; caused by a fix |
@@ -512,10 +578,10 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-a-kill-after-a-purge-fails-rules.md) | A kill within minutes of a purge fails rules that had judged their windows | fixed; caused by a fix |
 | [N](N-a-late-alert-before-lost-rows-is-never-sent.md) | A late alert is never sent if all later windows have lost rows | fixed; caused by a fix |
 | [TS6](TS6-a-purge-reads-other-services-files.md) | A purge of several terms reads other services' files, and a lost one stops it | fixed; caused by a fix |
-| [TX1](TX1-a-run-fails-queries-on-its-backup.md) | A run of a backup has a node that looks into it report sound files as lost | partly fixed; caused by a fix |
+| [TX1](TX1-a-run-fails-queries-on-its-backup.md) | A run of a backup has a node that looks into it report sound files as lost | partly fixed; the rest is a stated limit; caused by a fix |
 | [TX2](TX2-a-node-exits-on-a-read-only-backup.md) | A query node exits on a backup that takes no writes | fixed |
 | [N](N-a-purge-writes-into-a-backup.md) | A purge that is sent to a node on a backup writes into the backup | fixed; caused by a fix |
-| [N](N-a-fields-pattern-passes-for-vague.md) | A purge by the shape of a field's value is refused as vague | open; caused by a fix |
+| [N](N-a-fields-pattern-passes-for-vague.md) | A purge by the shape of a field's value is refused as vague | fixed; caused by a fix |
 | [TJ4](TJ4-a-second-purge-misses-a-rewritten-upload.md) | After two purges, a recovery brings back the logs of one | fixed; caused by a fix |
 | [TJ5](TJ5-a-resumed-purge-leaves-revisions.md) | A purge that resumes after a crash leaves its value in old revisions | fixed; caused by a fix |
 | [N](N-the-charts-shards-depend-on-who-starts.md) | The chart's store gets 2 or 8 shards of ids, by which role starts first | fixed |
@@ -554,36 +620,36 @@ A row without a file of its own links to where it was first described. Where suc
 | WP17 | A lost data file goes unnoticed behind a local copy | same as KN19 |
 | WP18 | A partial restore loses logs without an identity | same as KN16 |
 | [WP19](../testing-loader.md) | The loader stores more files twice | same as KN23 |
-| [WP20](WP20-arrays-that-0.1-loaded.md) | A JSON array, or a file whose lines end in CR alone, that release 0.1 loaded is stored again by a reload | proved impossible once release 0.2 has taken the load state over; otherwise open |
-| [TR5](TR5-an-indented-array-is-never-timed.md) | An indented JSON array never counts as timed or unique | partly fixed |
+| [WP20](WP20-arrays-that-0.1-loaded.md) | A JSON array, or a file whose lines end in CR alone, that release 0.1 loaded is stored again by a reload | undecidable |
+| [TR5](TR5-an-indented-array-is-never-timed.md) | An indented JSON array never counts as timed or unique | partly fixed; the rest is a stated limit |
 | [TR12](TR12-a-rotated-files-last-line-waits-an-hour.md) | The follower holds a rotated file's last line without a line break for an hour | fixed |
-| [TT1](TT1-links-and-names-beside-a-cut.md) | The supplied Collector drops a large span beside small links or names | fixed, but for links, which the Collector gives no way to measure |
+| [TT1](TT1-links-and-names-beside-a-cut.md) | The supplied Collector drops a large span beside small links or names | fixed |
 | [TT2](TT2-another-follower-takes-forbidden-lines.md) | The follower never stores its forbidden lines after a second follower starts, or a pattern is added | fixed; caused by a fix |
 | [TT3](TT3-left-syslog-is-stored-slowly.md) | Syslog that a stop left in the bucket takes minutes to come in | fixed; caused by a fix |
 | [TT5](TT5-a-purge-is-erased-beside-left-syslog.md) | A purge becomes `erased` while `cluster/syslog/` holds the purged logs | fixed; caused by a fix |
 | [TT6](TT6-a-retry-under-a-wider-key-is-doubled.md) | A retry across the widening of a key is doubled, though it has an `Idempotency-Key` or certain times | fixed; caused by a fix |
 | [TT8](TT8-a-revoked-syslog-key-loses-what-was-read.md) | Replacing a revoked or expired `--syslog-key` loses the syslog that the node had read | fixed |
-| [N](N-a-nul-before-a-counted-message.md) | Syslog joins a message that ends in a NUL with a counted one after it | open; a fix was undone |
+| [KN113](N-a-nul-before-a-counted-message.md) | Syslog joins a message that ends in a NUL with a counted one after it | undecidable |
 | [TT10](TT10-the-collector-cuts-beside-small-numbers.md) | The supplied Collector cuts records of a third of the limit, if they have many small numbers | fixed; caused by a fix |
 | [TY1](TY1-a-pair-that-could-be-a-level-is-no-field.md) | A line's `severity=` or `date=` is no field, though it is not its level or time | fixed |
 | [TY2](TY2-rsyslogs-files-get-no-fields.md) | Files in rsyslog's default format get none of syslog's fields | fixed |
 | [TY3](TY3-a-line-that-names-its-place.md) | A line that names its zone as `Asia/Tokyo` is stored hours off | fixed |
-| [TY5](TY5-a-bulk-path-with-an-index.md) | A bulk request with its index in the path is a 404 at the manual's address | partly fixed |
+| [TY5](TY5-a-bulk-path-with-an-index.md) | A bulk request with its index in the path is a 404 at the manual's address | fixed |
 | [TY6](TY6-the-readmes-batches-are-too-large.md) | The README's settings for an SDK lose spans with stack traces | fixed; caused by a fix |
 | [TY7](TY7-a-short-trace-id-fills-no-column.md) | A line's trace id of 16 digits fills no column | fixed |
 | [TY9](TY9-escapes-count-towards-a-records-size.md) | Loki's JSON and the bulk API refuse records that fit, if their letters are escaped | fixed |
-| [TY10](TY10-abbreviated-zones.md) | `event.timezone: PST` is read as UTC, and Manila's `PST` as California's | partly fixed |
-| [TZ1](TZ1-a-relative-pattern-in-another-working-folder.md) | A follower with a relative pattern forgets its copies in another working folder | open; caused by a fix |
-| [TZ2](TZ2-a-sentence-passes-for-rsyslogs-header.md) | A sentence after Python's `isoformat()` passes for rsyslog's header | partly fixed; caused by a fix |
-| [TZ3](TZ3-a-named-places-repeated-hour.md) | Lines that name their place are an hour early in the second pass of the repeated hour | partly fixed; caused by a fix |
+| [TY10](TY10-abbreviated-zones.md) | `event.timezone: PST` is read as UTC, and Manila's `PST` as California's | fixed |
+| [TZ1](TZ1-a-relative-pattern-in-another-working-folder.md) | A follower with a relative pattern forgets its copies in another working folder | fixed; caused by a fix |
+| [TZ2](TZ2-a-sentence-passes-for-rsyslogs-header.md) | A sentence after Python's `isoformat()` passes for rsyslog's header | partly fixed; the rest is undecidable; caused by a fix |
+| [TZ3](TZ3-a-named-places-repeated-hour.md) | Lines that name their place are an hour early in the second pass of the repeated hour | fixed; caused by a fix |
 | [TZ4](TZ4-one-quoted-date-turns-a-files-dates-round.md) | One quoted date turns a file's dates round, and all its lines are refused | fixed; caused by a fix |
 | [TZ5](TZ5-a-short-trace-id-displaces-the-whole-one.md) | A short trace id takes the column from the same line's whole one | fixed; caused by a fix |
-| [TZ6](TZ6-a-moved-generation-that-is-renumbered-and-packed.md) | A generation outside the patterns is lost or doubled once it is renumbered and packed | open; caused by a fix |
-| [TZ7](TZ7-the-collector-cuts-spans-near-the-limit.md) | The supplied Collector cuts, empties or drops three kinds of span near 1 MiB | partly fixed; caused by a fix |
+| [TZ6](TZ6-a-moved-generation-that-is-renumbered-and-packed.md) | A generation outside the patterns is lost or doubled once it is renumbered and packed | fixed; caused by a fix |
+| [TZ7](TZ7-the-collector-cuts-spans-near-the-limit.md) | The supplied Collector cuts, empties or drops three kinds of span near 1 MiB | fixed; caused by a fix |
 | [TZ8](TZ8-a-search-for-the-order-of-dates-freezes-a-follower.md) | A large file of dates such as `01/09/2027` freezes the follower | fixed; caused by a fix |
 | [TZ9](TZ9-a-nul-in-a-counted-message.md) | A NUL in a counted message without a priority joins it with all later ones | fixed; caused by a fix |
 | [TZ10](TZ10-a-bad-syslog-key-holds-up-purges.md) | While `--syslog-key` is bad, syslog that was left is not stored, and no purge is erased | fixed; caused by a fix |
-| [N](N-a-purge-misses-syslog-on-a-stopped-nodes-disk.md) | A purge misses syslog that waits on a stopped node's disk | open; caused by a fix |
+| [KN120](N-a-purge-misses-syslog-on-a-stopped-nodes-disk.md) | A purge misses syslog that waits on a stopped node's disk | a stated limit; caused by a fix |
 | [WP21](N-an-old-recover-misreads-parsed-rows.md) | Going back to release 0.1 is not wholly safe | same as KN34 |
 | [WP22](U11-floods-and-unfinished-bodies.md) | Two issues on memory were understated | same as KN66 |
 | WP23 | Retries of format 3 are doubled | same as KN35 |
@@ -602,7 +668,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [WS13](WS13-a-panel-hides-what-it-leaves-out.md) | A panel does not say what it leaves out | fixed |
 | [WS14](WS14-ones-own-save-is-called-anothers.md) | One's own save is called someone else's | fixed |
 | [WS15](WS15-a-rule-keeps-parts-of-a-charts-time.md) | A rule that is made of a chart keeps parts of its steps of time | fixed |
-| [WS16](WS16-small-faults-of-alerts-and-storage.md) | Small faults of Alerts and Storage | partly fixed |
+| [WS16](WS16-small-faults-of-alerts-and-storage.md) | Small faults of Alerts and Storage | partly fixed; the rest is a stated limit |
 | [WT1](../testing-recovery.md) | The simulation excuses new logs that are never stored | fixed |
 | [WT2](../ledger.md) | An assertion on cut retries was deleted | fixed |
 | [WT3](../id-window.md) | The property test of retries has two excuses | fixed |
@@ -620,13 +686,13 @@ A row without a file of its own links to where it was first described. Where suc
 | [WT15](../ledger.md) | The simulation exempts needless reads of rows | fixed |
 | [WT16](../id-window.md) | The simulated ingester asks the oracle | fixed |
 | [WT17](WT17-the-slow-buckets-deadline.md) | The test of a slow bucket lost its deadline | fixed |
-| [WT18](WT18-two-tests-got-easier-inputs.md) | Two tests got easier inputs | partly fixed |
+| [WT18](WT18-two-tests-got-easier-inputs.md) | Two tests got easier inputs | fixed |
 | [WT19](../id-window.md) | A test past the id window never passes it | fixed |
 | [WT20](WT20-small-files-miss-their-tests.md) | Small files no longer reach the paths that some tests were for | open |
 | [WT21](../id-window.md) | A judge allows more rejections, and is tested at that bound | as strict |
 | [WT22](KN50-a-rare-job-is-blamed.md) | A test of suspects lost a case | same as KN50 |
 | [WT23](WT23-a-slow-bucket-gets-more-reads.md) | The limit on hedged reads was raised | fixed |
-| [WT24](WT24-the-loader-without-birth-times.md) | The loader's tests have not run without birth times | the losses are fixed; the double is proved impossible to avoid |
+| [WT24](WT24-the-loader-without-birth-times.md) | The loader's tests have not run without birth times | partly fixed; the rest is undecidable |
 | [WT25](../testing-registrars.md) | Three simulations were weakened, and mended | as strict |
 | [WT26](N-two-files-can-get-one-name.md) | Some tests were never run without their fix | open |
 | [N](N-a-backup-deletes-what-a-recovery-gave-up.md) | A backup deletes the last copy of records that a recovery has given up | fixed |
@@ -634,33 +700,33 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-a-key-for-6m-lasts-six-minutes.md) | A key that expires in `6m` lasts six minutes | fixed |
 | [N](N-the-checker-faults-a-stale-look-up.md) | The checker faults the 503 of a stale look-up of a trace | fixed; caused by a fix |
 | [N](N-usage-shows-patterns-unrecorded.md) | A look at usage shows a service's patterns, and leaves no audit event | fixed |
-| [N](N-a-followers-memory-for-each-container.md) | A follower keeps megabytes for each busy container | partly fixed |
+| [N](N-a-followers-memory-for-each-container.md) | A follower keeps megabytes for each busy container | fixed |
 | [N](N-a-full-tenant-cannot-replace-a-document.md) | A tenant at its limit cannot replace a document | fixed |
 | [N](N-a-late-uid-beside-a-log-in-doubt.md) | A late record with a uid is doubled in a request that has no id | fixed |
 | [N](N-a-limited-caller-sees-a-relations-text.md) | A limited caller sees the text of an old rule with a relation | fixed; caused by a fix |
-| [N](../lasting-pairs.md) | The ids of logs without a uid take about 38 more bytes each than with release 0.2 | open |
-| [N](N-a-new-log-equals-a-purged-row-where-ids-are-lost.md) | A new log that equals a purged row is left out | proved impossible |
+| [N](../lasting-pairs.md) | The ids of logs without a uid take about 38 more bytes each than with release 0.2 | fixed at level 3 |
+| [KN112](N-a-new-log-equals-a-purged-row-where-ids-are-lost.md) | A new log that equals a purged row is left out | undecidable |
 | [N](N-a-regrouped-keyed-request-doubles-a-shared-record.md) | A regrouped request with a key doubles a record that two of its blocks share | fixed; caused by a fix |
 | [N](N-verify-refuses-a-half-restored-backup.md) | `verify` refuses a backup whose restore was cut short | fixed |
 | [N](N-a-second-keep-all-drops-an-equal-record.md) | A second attempt of `recover --keep-all` drops one of two equal records | fixed |
-| [N](N-the-follower-forgets-forbidden-lines.md) | The follower passes over a forbidden service's lines for good | partly fixed; caused by a fix |
+| [KN117](N-the-follower-forgets-forbidden-lines.md) | The follower passes over a forbidden service's lines for good | partly fixed; the rest is a stated limit; caused by a fix |
 | [N](N-a-stalled-syslog-message-is-divided.md) | A message of syslog under 256 KiB is divided if its sender stalls | fixed; caused by a fix |
 | [N](N-counted-syslog-without-a-priority.md) | A counted message of syslog without a priority is joined to those after it | fixed; caused by a fix |
 | [N](N-few-open-files-admit-few-syslog-senders.md) | A limit of 1,024 open files admits only 64 senders of syslog | fixed; caused by a fix |
-| [N](N-lokis-rejections-get-a-204.md) | Loki's shippers are not told of rejected entries | fixed, but for one client, where that is proved impossible; caused by a fix |
-| [N](N-a-card-number-after-a-point.md) | Masking misses a card number after a number and a point | partly fixed; caused by a fix |
-| [N](N-a-foreign-document-costs-its-batch.md) | Under a limited key, one document of another service costs a shipper its batch | tried and failed |
-| [N](N-rsyslog-drops-what-a-proxy-refuses.md) | rsyslog drops the lines that a proxy refuses | tried and failed |
+| [KN116](N-lokis-rejections-get-a-204.md) | Loki's shippers are not told of rejected entries | partly fixed; the rest is another program's limit; caused by a fix |
+| [KN114](N-a-card-number-after-a-point.md) | Masking misses a card number after a number and a point | partly fixed; the rest is undecidable; caused by a fix |
+| [N](N-a-foreign-document-costs-its-batch.md) | Under a limited key, one document of another service costs a shipper its batch | fixed |
+| [KN115](N-rsyslog-drops-what-a-proxy-refuses.md) | rsyslog drops the lines that a proxy refuses | another program's limit |
 | [N](N-syslog-repeats-a-write-that-is-too-large.md) | Syslog would try a write that is too large for ever | fixed |
 | [N](N-syslog-that-ends-with-nul-is-joined.md) | Messages of syslog that end with NUL are held up and joined | fixed |
-| [N](N-uncertain-late-retries-of-older-logs.md) | An uncertain late retry of logs whose ids 0.2 has deleted is doubled | proved impossible; caused by a fix |
+| [KN121](N-uncertain-late-retries-of-older-logs.md) | An uncertain late retry of logs whose ids 0.2 has deleted is doubled | undecidable; caused by a fix |
 | [N](N-rival-owners-repeat-finished-alerts.md) | Rival owners announce finished alerts again, and repeat their ends | fixed; caused by a fix |
 | [N](N-an-unreadable-state-stops-its-rules.md) | One unreadable object under `alerts/` stops a sixteenth of the rules | fixed; caused by a fix |
-| [N](N-a-dead-receiver-blocks-the-others.md) | A dead receiver fills the quota, and keeps new alerts from the others | partly fixed; caused by a fix |
+| [KN118](N-a-dead-receiver-blocks-the-others.md) | A dead receiver fills the quota, and keeps new alerts from the others | partly fixed; the rest is a stated limit; caused by a fix |
 | [N](N-an-edit-to-a-longer-period-is-not-judged.md) | A rule that is edited to `every: 1d` is not judged until the next day | fixed; caused by a fix |
 | [N](N-the-limits-of-rules-were-narrowed.md) | Rules that worked in 0.2 fail for their groups or their `services` | fixed; caused by a fix |
 | [N](N-a-shared-search-runs-on-each-node.md) | Rules that share a search run it once on each query node | fixed; caused by a fix |
-| [N](N-merges-of-alert-states-go-wrong.md) | Some merges of two copies of a rule's state miss an alert, end one falsely or leave one open | partly fixed; caused by a fix |
+| [KN119](N-merges-of-alert-states-go-wrong.md) | Some merges of two copies of a rule's state miss an alert, end one falsely or leave one open | partly fixed; the rest is a stated limit; caused by a fix |
 | [N](N-a-migration-deletes-a-newer-state.md) | The move to level 2 deletes a state that its last owner has just written | fixed; caused by a fix |
 | [N](N-three-small-faults-of-searches.md) | `search -n` with `stats`, `fields attributes`, and an empty key in `/difference` | fixed |
 | [N](N-unchanged-saves-erase-the-history.md) | Ten unchanged saves push out a document's earlier versions | fixed; caused by a fix |
@@ -837,7 +903,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-no-room-to-spill-is-final.md) | A query that finds too little room to spill is told never to try again | fixed | `worker::serve::run::tests::a_statement_that_finds_no_room_to_spill_may_be_tried_again` |
 | [N](N-one-stored-line-cancels-two.md) | One stored line can cancel two equal lines of a block | proved | `a_piece_cancels_no_more_records_than_it_has_if_a_pair_occurs_twice_in_its_block` |
 | [N](N-other-languages-syntax-is-misread.md) | Syntax from other search languages gets a plausible, wrong answer | fixed | `search_corners::a_value_may_be_in_single_quotes` |
-| [N](N-random-uids-without-a-time.md) | Logs with random uids and no stated time slow writes down as they accumulate | partly fixed | `known_issue_random_uids_cost_more_reads_once_their_filters_outgrow_the_cache` |
+| [KN101](N-random-uids-without-a-time.md) | Logs with random uids and no stated time slow writes down as they accumulate | partly fixed; the rest is open | `known_issue_random_uids_cost_more_reads_once_their_filters_outgrow_the_cache` |
 | [N](N-rare-statements-fail-unnamed.md) | A few valid statements fail in DataFusion's words | partly fixed | `sql::scripts::known_issue_a_test_with_a_subquery_guards_nothing_within_a_correlated_one` |
 | [N](N-recover-brings-back-an-old-horizon.md) | A second `recover --keep-all` drops records by the horizon of a catalog lost earlier | fixed | `simulation::recoveries::a_checkpoint_from_before_an_earlier_recovery_drops_no_row` |
 | [N](N-recover-doubles-across-the-upgrade.md) | `recover` doubles a request that was retried across the upgrade from e3ae1b8 | ended | `rebuild::tests::a_legacy_try_that_was_never_committed_is_left_out_or_doubted` |

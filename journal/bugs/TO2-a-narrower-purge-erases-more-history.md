@@ -1,6 +1,6 @@
 # TO2: A purge that is narrowed by a term erases unrelated rules' histories
 
-- **State:** partly fixed: see [UB2](UB2-a-hosts-name-passes-for-an-id.md)
+- **State:** fixed, with [UB2](UB2-a-hosts-name-passes-for-an-id.md)
 - **Test:** `tests::judging::a_purge_spares_what_a_rule_still_says_and_the_groups_of_other_services`, `removal::purges::a_term_that_only_narrows_it_is_not_erased`
 - **Caused by a fix:** eb217962, for CV22
 

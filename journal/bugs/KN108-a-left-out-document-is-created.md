@@ -1,0 +1,6 @@
+# KN108: A bulk document that is left out has a successful item
+
+- **State:** open
+- **Test:** none
+
+A document that equals a purged one, or that a rule may have dropped, is [left out and should be counted](../one-rule-for-retries.md). Its item is a 201 all the same. The first case is meant to add a `Warning` header, and the second adds none.
