@@ -23,7 +23,7 @@ take writes at once.
 | option | why not |
 |---|---|
 | refuse a reading that is far from the last one | a store that was off never starts |
-| let the nodes' wall clocks vote | on a folder they are the bucket's clock, and one NTP server moves them all. The leader's was later given a veto [on dropping](bugs/N-a-clock-that-is-wrong-for-two-graces.md), and a vote [that drops nothing](bugs/N-too-old-while-the-clock-is-behind.md) |
+| let the nodes' wall clocks vote | on a folder they are the bucket's clock, and one NTP server moves them all. The leader's was later given a veto [on dropping](bugs/fixed/N-a-clock-that-is-wrong-for-two-graces.md), and a vote [that drops nothing](bugs/fixed/N-too-old-while-the-clock-is-behind.md) |
 | let expiry gain a bounded amount on each reading or takeover | a crash loop ratchets it up, and records within the bound are still dropped |
 | take the least reading of the last grace period | one reading in the past stops expiry, and a shorter retention, for a day |
 | **keep two times, and let each decision take the one that keeps more** | chosen |
@@ -227,7 +227,7 @@ Each bug below was planted alone, and none was committed.
 | a second recovery forgets the first one's doubts | **none**. Only an end-to-end test asserts that |
 | the files that `commits/` names do not rank first | **none**, since the order by time nearly always agrees. A unit test asserts the order |
 
-The last story found [one bug](bugs/N-recover-forgets-part-of-a-receipt.md). Its first oracle was wrong in four ways, all about a recovery that had declared its doubts or was run twice: it expected rows that had been dropped before
+The last story found [one bug](bugs/fixed/N-recover-forgets-part-of-a-receipt.md). Its first oracle was wrong in four ways, all about a recovery that had declared its doubts or was run twice: it expected rows that had been dropped before
 an earlier recovery, the later of two stamps, and no damaged file in the list; and it protected the ids that an abandoned attempt had listed.
 
 Records near every limit of size and count are flushed, merged, derived from and read back in `compact/src/tests/limits.rs`. Writing its cases showed that a flush could seal a lineage too large for any reader, which is now refused.

@@ -12,7 +12,7 @@
 ## Storage and searches are apart
 
 The plan was to run a shared search once for each shard, which is sixteen times. But a slow rule must not hold up its shard anyway, so runners are tasks of their own, and a runner's rules may lie in any of the node's shards.
-A shared search ran once on each node, [at first](bugs/N-a-shared-search-runs-on-each-node.md). That also made level 1 cheap: it is the same code with another function from a rule to its object (`stored::Layout`), and the old fields written beside the new.
+A shared search ran once on each node, [at first](bugs/fixed/N-a-shared-search-runs-on-each-node.md). That also made level 1 cheap: it is the same code with another function from a rule to its object (`stored::Layout`), and the old fields written beside the new.
 
 Turned down: one object for each rule ($65 a month for 3,000, and as many GETs for one look at the states); one for each tenant (one node would judge all its rules); handing a state from one search's object to the next at an edit (a protocol between two nodes, for every edit).
 

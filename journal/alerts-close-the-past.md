@@ -8,10 +8,10 @@ A lowered limit made every earlier burst a breach, and any reason to search such
 
 | fix | what it added | what was left |
 |---|---|---|
-| [TQ8](bugs/TQ8-an-outage-has-an-edited-rule-judge-old-windows.md) | A census of the tenant's rows at each edit | An edit within an outage; another service's log ([UA2](bugs/UA2-a-late-log-lets-an-edit-reach-back.md)) |
-| [TW8](bugs/TW8-a-relation-has-a-purge-or-an-edit-page-for-the-past.md) | A search of the snapshot before the late rows | One changed window let its group page in all ([UA3](bugs/UA3-a-changed-group-pages-in-other-windows.md)) |
+| [TQ8](bugs/TQ8-an-outage-has-an-edited-rule-judge-old-windows.md) | A census of the tenant's rows at each edit | An edit within an outage; another service's log ([UA2](bugs/fixed/UA2-a-late-log-lets-an-edit-reach-back.md)) |
+| [TW8](bugs/TW8-a-relation-has-a-purge-or-an-edit-page-for-the-past.md) | A search of the snapshot before the late rows | One changed window let its group page in all ([UA3](bugs/fixed/UA3-a-changed-group-pages-in-other-windows.md)) |
 | [TE5](bugs/TE5-a-late-log-pages-for-removed-rows.md) | A search of the late rows alone | Outages, relations, and the group that has the late row |
-| [TS5](bugs/TS5-a-readable-state-has-old-windows-judged-anew.md) | The results of a provisional state, with a snapshot | States that are unreadable for ten minutes |
+| [TS5](bugs/fixed/TS5-a-readable-state-has-old-windows-judged-anew.md) | The results of a provisional state, with a snapshot | States that are unreadable for ten minutes |
 
 The simulation saw none of this, since it made only edits that leave the firings as they are, and no purge.
 

@@ -1,7 +1,7 @@
 # Backing up a running store
 
 **The problem.** A backup was a plain copy, made twice. Such a copy has each folder from another moment, so its restore usually needed
-`stratum recover --keep-all`, the one command that may double records. It did: [510 of 7,650 spans](bugs/N-a-backup-misses-a-merge.md), when a listing
+`stratum recover --keep-all`, the one command that may double records. It did: [510 of 7,650 spans](bugs/fixed/N-a-backup-misses-a-merge.md), when a listing
 missed one merge and found the next. Two rounds of teaching the recovery about such gaps left cases for which no cure exists. So the
 recovery stops being the way to restore, and there is a command whose copy needs none.
 

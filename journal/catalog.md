@@ -78,7 +78,7 @@ Neither was measured at 30 days' size.
 
 Outcomes are kept the same way, refusals too. At first I meant to keep only successes, but a delayed copy of a refused commit can
 succeed after its sender has moved on. The simulation shows it in 1 run in 1,000.
-A first attempt has no such copy, so one that repeats a stored id [is refused without a write](bugs/N-refused-commits-on-a-very-slow-bucket.md).
+A first attempt has no such copy, so one that repeats a stored id [is refused without a write](bugs/fixed/N-refused-commits-on-a-very-slow-bucket.md).
 
 ## Floors and the collector
 

@@ -6,7 +6,7 @@ A review of commit c796b1d found 28 pairs of sentences that could not both be tr
 
 | | the two sentences were about | outcome |
 |---|---|---|
-| X1 | whether SIGTERM keeps the Collector from reading lines again | Reworded: it does not always. Those without fine times are [impossible](bugs/N-a-line-that-the-collector-reads-again.md) to recognise |
+| X1 | whether SIGTERM keeps the Collector from reading lines again | Reworded: it does not always. Those without fine times are [impossible](bugs/fixed/N-a-line-that-the-collector-reads-again.md) to recognise |
 | X2 | which of those lines are doubled, and `HOSTNAME` | Reworded: one rule, in collector.md. `deploy/collector.sh` sets `HOSTNAME` |
 | X3 | `recover` exits with 0, and an unacknowledged upload lies beside its retry | [Impossible](bugs/N-recover-keeps-a-refused-upload.md#still-open) to leave it out. The command names it, and the runbook says so |
 | X4 | one tenant's writes never stop another's | [Fixed](bugs/U11-floods-and-unfinished-bodies.md#fix): the leader shares its room for ids among tenants |
@@ -16,7 +16,7 @@ A review of commit c796b1d found 28 pairs of sentences that could not both be tr
 | X8 | the same span twice | Reworded: it is shown twice only from one block or one request with a key, or under two keys |
 | X9 | what it takes to get a 503 | Reworded: the stronger sentence is about queries, and points to the other causes |
 | X10 | a node's own clock harms nothing | Reworded: the leader's has a vote only when the bucket's is wrong |
-| X11 | a longer retention lets older records in | [Fixed](bugs/WR8-a-longer-retention.md) |
+| X11 | a longer retention lets older records in | [Fixed](bugs/fixed/WR8-a-longer-retention.md) |
 | X12 | loading a file again stores only what is missing | Holds with the notes. Without them it is [impossible](file-identity.md) for short text, unless other files' lines are lost |
 | X13 | when an unfinished last line waits | Reworded: both rules hold, and cli.md gives them together. The rest is [impossible](bugs/N-a-half-written-line-is-doubled.md) |
 | X14 | `--service` | Reworded: it is for lines that name none |
@@ -33,4 +33,4 @@ A review of commit c796b1d found 28 pairs of sentences that could not both be tr
 | X25 | what gets a 413 | Reworded: the reference lists every cause |
 | X26 | nodes pass no requests on | Reworded: none for a role that they lack |
 | X27 | a drain takes 20 s, or 30 | Reworded: its timeouts add up to 20 s, and the rest is a margin |
-| X28 | rolling upgrades, and that nothing upgrades a store | [Fixed](bugs/RC13-an-old-node-leads-an-upgraded-store.md): a node raises the format. The guide has the steps from each release |
+| X28 | rolling upgrades, and that nothing upgrades a store | [Fixed](bugs/fixed/RC13-an-old-node-leads-an-upgraded-store.md): a node raises the format. The guide has the steps from each release |

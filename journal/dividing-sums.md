@@ -17,7 +17,7 @@ The search for a source existed for shifts (`integer_types`). It needs a plan, a
 **Where the source is not known,** the sum divides as an integer, as before. That is right for `generate_series(1, 5)`, whose values are `INT`s in PostgreSQL, and wrong for `generate_series(1, 5::bigint)`. The manual says so.
 
 **Left as they are,** since programs may rest on the manual's words:
-- A field of `extract` that had passed through a subquery divided as an integer. That was [changed later](bugs/KN37-extract-divides-as-an-integer.md).
+- A field of `extract` that had passed through a subquery divided as an integer. That was [changed later](bugs/fixed/KN37-extract-divides-as-an-integer.md).
 - `extract(epoch …)` is a float, so `% 1` of it shows a float's noise. That was a lead. It is the documented type, and no fault beyond it.
 
 **Errors of type.** `avg(attributes['x'])` was an "Internal error" with a plea for a report. Any call or arithmetic on the wrong types is now reworded from the list of signatures (`type_errors`).

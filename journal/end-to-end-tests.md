@@ -21,7 +21,7 @@ server ran: real processes, the lab's S3, and clients that we did not write (the
 ## The launcher
 - **Ports** are drawn outside the kernel's ephemeral range and locked by holding the same UDP port. Binding port 0 and letting go is simpler, but
   outgoing connections are given the same numbers, and a node that restarts under load could find its port taken.
-- **Children die with the parent** because a shell holds their ids, and kills them when its pipe closes. `PR_SET_PDEATHSIG` would need a fork, which [stalls every stand-in bucket in the process](bugs/N-the-tests-freeze-their-own-bucket.md).
+- **Children die with the parent** because a shell holds their ids, and kills them when its pipe closes. `PR_SET_PDEATHSIG` would need a fork, which [stalls every stand-in bucket in the process](bugs/fixed/N-the-tests-freeze-their-own-bucket.md).
   It makes the lab Linux-only. Checked by hand with `kill -9` of the demo.
 
 ## The code that lost

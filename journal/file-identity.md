@@ -151,7 +151,7 @@ The seeds began at 900,000, 910,000 and 920,000, and no rule had been tried on t
 Of the 51 doubles without chores, 42 come from logrotate's `copy`, 6 from java.util.logging's `app.log.0`, and 3 from a file with only a banner that the kubelet packs late.
 Only 8 of all 115 are in the kinds whose every file has dates. The five of those that were traced are files of under 64 seconds, which could recur, beside a backup or an unpacked copy.
 
-Other kinds of history found [losses](bugs/N-ingest-takes-peers-for-copies.md#a-second-pass), and were run again after each fix, so their seeds are not new:
+Other kinds of history found [losses](bugs/fixed/N-ingest-takes-peers-for-copies.md#a-second-pass), and were run again after each fix, so their seeds are not new:
 
 | histories that lost / doubled lines | histories | now | c796b1d |
 |---|--:|--:|--:|

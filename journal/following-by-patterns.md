@@ -7,7 +7,7 @@ This replaces a guess in [the follower](following.md). [docs/cli.md](../docs/cli
 Release 0.3 tried to ship rotated files that no pattern named. If the followed `app.log` had become `app.2.log`, it took every later file whose name differed only in its numbers, and it knew an archive by its text. Three bugs were left, or came of that:
 
 - Another program's `app.2.log` was shipped ([CV8](bugs/CV8-what-the-follower-loses.md)). The test that had shown this was changed to other names.
-- A generation that was renumbered and packed was lost, or stored again ([TZ6](bugs/TZ6-a-moved-generation-that-is-renumbered-and-packed.md)).
+- A generation that was renumbered and packed was lost, or stored again ([TZ6](bugs/fixed/TZ6-a-moved-generation-that-is-renumbered-and-packed.md)).
 - Whenever the followed file was not found, whole generations were lost, and nothing said so.
 
 The last cannot be cured by a better guess: an `app.1.log` that no follower opened looks the same whoever wrote it.
@@ -35,7 +35,7 @@ A log that was empty whenever a follower ran has no known file, so nothing can b
 
 ## Whose file it is
 
-A follower knew its files by a hash of its absolute patterns. So another working folder ([TZ1](bugs/TZ1-a-relative-pattern-in-another-working-folder.md)), one more pattern, or a state from 0.2, which has no such hash, made it forget them. That matters more now, since the warning asks users to change their patterns.
+A follower knew its files by a hash of its absolute patterns. So another working folder ([TZ1](bugs/fixed/TZ1-a-relative-pattern-in-another-working-folder.md)), one more pattern, or a state from 0.2, which has no such hash, made it forget them. That matters more now, since the warning asks users to change their patterns.
 
 A file is now also its own if a pattern matches the file's last path. The hash stays for files that are reached through links, and for those already outside the patterns.
 A deleted file's copy is taken over on the same test, unless another store or key has a position in that file: the copy is deleted once it is sent, and the other follower would lose it. Every copy that is left is named at each start, with the command that sends it.

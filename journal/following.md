@@ -6,10 +6,10 @@
 
 We shipped files with the OpenTelemetry Collector's `file_log`. Seven known issues came from it, each with a test, and no setting ended them:
 
-- It knows a file by its first bytes. So it [skipped a file](bugs/N-the-collector-takes-two-files-for-one.md) that began as another, [or with a hole](bugs/N-the-collector-and-a-writer-that-does-not-append.md),
-  and read [a short copy](bugs/N-the-collector-reads-a-short-copy-again.md) or [a link](bugs/N-the-collector-reads-a-file-and-its-link.md) again.
-- It [forgot a file](bugs/CL6-the-collector-doubles-lines.md) that was away, and [a last line](bugs/CL5-the-collector-cuts-and-misses-lines.md) whose file was deleted.
-- A line that it [read again after a kill](bugs/N-a-line-that-the-collector-reads-again.md) had no identity.
+- It knows a file by its first bytes. So it [skipped a file](bugs/fixed/N-the-collector-takes-two-files-for-one.md) that began as another, [or with a hole](bugs/fixed/N-the-collector-and-a-writer-that-does-not-append.md),
+  and read [a short copy](bugs/fixed/N-the-collector-reads-a-short-copy-again.md) or [a link](bugs/fixed/N-the-collector-reads-a-file-and-its-link.md) again.
+- It [forgot a file](bugs/fixed/CL6-the-collector-doubles-lines.md) that was away, and [a last line](bugs/fixed/CL5-the-collector-cuts-and-misses-lines.md) whose file was deleted.
+- A line that it [read again after a kill](bugs/fixed/N-a-line-that-the-collector-reads-again.md) had no identity.
 
 ## The design
 

@@ -25,7 +25,7 @@ The scripts are not in the repository. "d1e41537" is the author's own build from
    The other way round, a span or a log with a uid is stored twice, under one service, if a Collector adds an equal `service.name` before the retry. Ids rest on the name that was sent, while the guarantee spoke of the service. Fixed later: a uid is now hashed with the service of its row. A span keeps the name that was sent: its random ids cannot collide, so the change would only double more of them.
 3. **A row does not show whether its time was stated or only observed,** if the two are equal. Past the window, a log that differs from a stored one in nothing else is dropped with a plain 200. Fixed later: such a row has a letter in its mark. Rows of 9246220c have none, so where their ids are lost, a log with only an observed time still matches an unmarked row. Marking both cases would have been exact there too, but would mark nearly every row of an SDK.
 4. **Some true retries with certain times are counted in `partial_success`,** where a plain 200 was promised: a whole block in another order, until c1018b3a, and still a piece of a block that was not in the order of its times. Since that commit, so is a cut retry under a key. No row is lost or doubled.
-5. **[Uploads just after a recovery can pass for another history's](bugs/N-an-upload-after-a-recovery-is-a-stranger.md),** and then stay until they expire. The last release does the same.
+5. **[Uploads just after a recovery can pass for another history's](bugs/fixed/N-an-upload-after-a-recovery-is-a-stranger.md),** and then stay until they expire. The last release does the same.
 
 The first four came from 77 histories that were made by hand. Each sends some requests, waits for ids to expire, and sends others. They ran with a window of zero, with one of 12 hours, and on 9246220c, and the three lists of rows and replies were compared.
 With 12 hours, every case that both ran matched the last release. The random test below found none of the first three: it never makes a new record that equals a stored one.

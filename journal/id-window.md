@@ -6,7 +6,7 @@ The ids of logs without a uid have since [become lasting again](lasting-pairs.md
 
 [Every record has an id](record-ids.md), kept twice and for as long as its row. On 9246220c that was 38 of the 83 bytes that a dense record took in the bucket, and of the 103 of a wide one: 207 TB of a month at the brief's size.
 Nearly all retries come within minutes. But the promise is that one is known for as long as its rows are kept, and [shorter memories](retries.md) had doubled records.
-Ids were also the only thing that knew a retry, so [losing both their copies](bugs/N-both-copies-of-ids-are-lost.md) doubled it though its rows were there.
+Ids were also the only thing that knew a retry, so [losing both their copies](bugs/fixed/N-both-copies-of-ids-are-lost.md) doubled it though its rows were there.
 
 **The floor** (computed). An id says nothing that its row does not, unless the row was stamped on arrival or written by a parser. What must stay is the id of each request, about 60 bytes in both copies, and the ids of a window.
 Twelve hours, and on average two more until a generation ends, are 2% of a month: 0.75 bytes a record.
@@ -20,7 +20,7 @@ that have rows of that version or older. It reads the column of times, and whole
 |---|---|---|
 | how the two families differ | only in how long an id is kept. A commit lists its few lasting ids, and without a list all last | new kinds of id. Look-ups, conflicts, batches and recoveries would each have to treat two kinds as one, and whichever forgot would double a record. Here, code that forgets only saves no bytes |
 | which ids last | decided for each id | for each block: one refused log would keep a thousand ids. All ids of blocks: simpler, but about 5 bytes a record (computed) |
-| how rows are compared | each is turned back into the record that was sent, and hashed by the code that makes ids | `Likeness::Retry`, a second definition of "equal" that [had differed from the first](bugs/N-a-rows-id-depends-on-nested-keys.md), and built a table for each parsed row. It is deleted |
+| how rows are compared | each is turned back into the record that was sent, and hashed by the code that makes ids | `Likeness::Retry`, a second definition of "equal" that [had differed from the first](bugs/fixed/N-a-rows-id-depends-on-nested-keys.md), and built a table for each parsed row. It is deleted |
 | the reply for a match by rows | a plain 200 if the rows show the same block, or a stored block has no other row between them | always `partial_success`, the first plan. It is safe, but breaks the promise of a plain 200 for certain times, which the checker holds. Rows already had a hash of their block, so this costs no byte, and one more round of reads |
 | | | a row's place in its block would make the rule nearly that of ids, for a byte or two a row (estimated): more than all the ids that are left |
 | where the horizon lives | what *may* go is in the catalog's head, and so in each commit's copy. What *has* gone is in the list of segments | only in that list, which a recovery loses. It would then have to assume that every id is gone, as it still does if `commits/` is lost too |
@@ -53,7 +53,7 @@ One guess was wrong. I took the second simulated failure for two events with equ
 
 ## The proof
 
-**A correction:** the checker did not pass `--id-window` on to its servers. So its runs below had the usual window, but for the one with a wrapper. Its first true run under zero [found a double](bugs/N-a-paused-adoption-doubles-a-retry.md).
+**A correction:** the checker did not pass `--id-window` on to its servers. So its runs below had the usual window, but for the one with a wrapper. Its first true run under zero [found a double](bugs/fixed/N-a-paused-adoption-doubles-a-retry.md).
 
 | what was run | outcome |
 |---|---|

@@ -19,7 +19,7 @@ The machine's load average was 80 to 150. No record was lost or doubled, and no 
 | `outage` | 74070 | 1 | 0.3M | passed |
 
 - **74020:** while the bucket's clock was wrong, two Flight queries ended with the error that [the guarantees](../docs/guarantees.md) name for a disputed expiry. The judge did not know it. It now accepts that one error, over Flight and during that fault, and passes the same history. A second engineer found it as strict as the history's facts allow.
-- **74050** found [a slow leader that did not hand over](bugs/N-a-lost-bucket-uses-up-a-resignation.md). In the same run a leader that had lost its peers was seen to be ready for 5.45 s, where 5 are promised. The cause of that is not known.
+- **74050** found [a slow leader that did not hand over](bugs/fixed/N-a-lost-bucket-uses-up-a-resignation.md). In the same run a leader that had lost its peers was seen to be ready for 5.45 s, where 5 are promised. The cause of that is not known.
 
 ## On ed3cd31
 The machine was busy with other work. `overload` and `soak` were not run.
@@ -39,7 +39,7 @@ The machine was busy with other work. `overload` and `soak` were not run.
 ## The scenario `oddities`
 | build | seeds | faults | outcome |
 |---|---|--:|---|
-| 831e09a, with `--kinds gateway-pages` | 70002 | 4 | **failed**: [files were lost](bugs/N-a-gateways-page-acknowledges-a-put.md) |
+| 831e09a, with `--kinds gateway-pages` | 70002 | 4 | **failed**: [files were lost](bugs/fixed/N-a-gateways-page-acknowledges-a-put.md) |
 | with that fix | 70001 | 24 | passed |
 | the same | 70010 | 120 | **failed** `FilesOutliveReaders`: a 503 quoted a gateway's "404 page not found", which reads as a lost file. None was lost, and the server no longer quotes it |
 | dd03403, at 1,500 records a second | 70010 to 70013 | 504 | passed, with 5.9M records and 68,157 answers |
@@ -104,7 +104,7 @@ and a confirmation is given up after 3 s, so that is probably why. The test now 
 
 ## Commit 646a48f, and two builds after it
 
-**Of 32 runs with 1,310 faults, one failed: it found [a 400 that should have been a 429](bugs/N-no-room-to-spill-is-final.md), which is fixed.** No record was lost or doubled, no answer was wrong, and no node passed `--memory`.
+**Of 32 runs with 1,310 faults, one failed: it found [a 400 that should have been a 429](bugs/fixed/N-no-room-to-spill-is-final.md), which is fixed.** No record was lost or doubled, no answer was wrong, and no node passed `--memory`.
 Each run was made once, and none was stopped. They had ten cores to themselves, while builds kept the machine's other 22 busy. No soak was among them.
 One was run afterwards on 08b5599, with seed 63001, and **failed** [`LevelMemory`](bugs/N-the-leader-grows-in-a-soak.md).
 

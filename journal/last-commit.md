@@ -4,8 +4,8 @@
 know, which is also what an ingester leaves if it dies before its commit. In the first case its records were acknowledged. In the second their sender has sent them again.
 
 If every row has an identity, a new leader can commit the file in both cases, since a retry is recognised. For the other files it guessed from the times at which objects
-had arrived in the bucket. The guess was wrong both ways: [a rollback that kept the times lost records](bugs/N-file-names-lag-behind-commits.md), and
-[a crashed store that was copied doubled them](bugs/N-a-crashed-store-is-taken-for-a-backup.md). Each repair of it brought a new case. The bytes are the same, so the commit must leave more bytes, where such a restore spares them.
+had arrived in the bucket. The guess was wrong both ways: [a rollback that kept the times lost records](bugs/fixed/N-file-names-lag-behind-commits.md), and
+[a crashed store that was copied doubled them](bugs/fixed/N-a-crashed-store-is-taken-for-a-backup.md). Each repair of it brought a new case. The bytes are the same, so the commit must leave more bytes, where such a restore spares them.
 
 ## Options
 

@@ -3,7 +3,7 @@
 ## The problem
 
 [Stored rows answered old retries](id-window.md). But rows do not keep their order, so they were a second definition of a retry, which left out more than ids did and told senders of more.
-Five bugs came of that: [KN2](bugs/KN2-a-reused-key-after-the-window.md), KN3, KN77, ID8 and ID12. The property test had been given an excuse for each difference.
+Five bugs came of that: [KN2](bugs/fixed/KN2-a-reused-key-after-the-window.md), KN3, KN77, ID8 and ID12. The property test had been given an excuse for each difference.
 
 ## The design
 

@@ -3,7 +3,7 @@
 ## The problem
 
 A block may hold the same record several times, and all of them are meant. If part of that block is a retry, only as many copies may be left out as are stored.
-That went wrong four times past the id window. The [first](bugs/N-one-row-cancels-two-logs-without-a-time.md) [two](bugs/N-a-copy-is-spent-on-a-twin-that-is-kept.md) were mended one by one. The property test then failed twice more in 17.5M cases, or in one run of `make test` in 1,750:
+That went wrong four times past the id window. The [first](bugs/fixed/N-one-row-cancels-two-logs-without-a-time.md) [two](bugs/fixed/N-a-copy-is-spent-on-a-twin-that-is-kept.md) were mended one by one. The property test then failed twice more in 17.5M cases, or in one run of `make test` in 1,750:
 
 | stored, and then its ids expire | sent | what happened |
 |---|---|---|

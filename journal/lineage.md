@@ -92,8 +92,8 @@ The command is tested end to end (`accidents::recovery`), and under load by the 
 The simulation runs all of it too ([accidents.md](accidents.md#copies-suspensions-and-recoveries)).
 
 It downloads each file of the last quarter of an hour whole, which at 1.9M records a second would be about 80 GB (computed). It has not been run at that size.
-It keeps few of their ids in memory: see [U03](bugs/U03-recover-memory-and-snapshot.md).
+It keeps few of their ids in memory: see [U03](bugs/fixed/U03-recover-memory-and-snapshot.md).
 
 ## When more than the catalog is lost
 
-All of the above trusts the checkpoint to be the newest, and the files to be there. That is now checked, and a recovery that cannot be sure stops: see [L03](bugs/L03-recover-drops-merged-files.md) and [L07](bugs/L07-recover-without-checkpoints-doubles.md).
+All of the above trusts the checkpoint to be the newest, and the files to be there. That is now checked, and a recovery that cannot be sure stops: see [L03](bugs/fixed/L03-recover-drops-merged-files.md) and [L07](bugs/fixed/L07-recover-without-checkpoints-doubles.md).

@@ -1,6 +1,6 @@
 # Runs against the bounds on memory
 
-What [the fixes of group M](bugs/README.md) had still to show. "Now" is 62a37f9 with the fixes for [large queries](bugs/N-large-queries-are-refused.md), [small nodes](bugs/N-small-node-answers-fewer.md)
+What [the fixes of group M](bugs/README.md) had still to show. "Now" is 62a37f9 with the fixes for [large queries](bugs/fixed/N-large-queries-are-refused.md), [small nodes](bugs/fixed/N-small-node-answers-fewer.md)
 and [the smallest](bugs/N-smallest-node-passes-its-memory.md). **The machine's 32 cores had a load average of 240 to 460 throughout,** so a run's nodes had 0.9 to 1.7 cores in all. Sizes and refusals mean what they say. Waits do not.
 
 ## Crowds
@@ -48,7 +48,7 @@ Answers were equal wherever both commits gave one. With twenty at once the node 
 
 ## Stores that e3ae1b8 poisoned
 
-That commit stored each of [M01](bugs/M01-one-export-kills-every-compactor.md)'s exports with no compactor running. Then a new compactor settled the store.
+That commit stored each of [M01](bugs/fixed/M01-one-export-kills-every-compactor.md)'s exports with no compactor running. Then a new compactor settled the store.
 Three counts, in all, by service and by a scan of the bodies, each gave the number of records sent.
 
 | export | records | `--memory`, MiB | peak | objects set aside |

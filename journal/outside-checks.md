@@ -57,11 +57,11 @@ The build called 099d924 had one more change, to the command line.
 ## The two findings on 099d924
 Neither lost a record or gave a wrong answer.
 
-1. **A tail that was passed to a peer ignored its timeout.** In a small reproduction, with that peer paused, a tail with a timeout of 2 s and a wait of 0.5 s ended after 24 s. [The fix](bugs/P01-passed-on-query-outlives-its-deadline.md).
+1. **A tail that was passed to a peer ignored its timeout.** In a small reproduction, with that peer paused, a tail with a timeout of 2 s and a wait of 0.5 s ended after 24 s. [The fix](bugs/fixed/P01-passed-on-query-outlives-its-deadline.md).
    On 85d7cb6 the same reproduction, run once, gave a 504 after 2.5 s. No run on it had a query outlive its timeout.
-2. **A write had no reply in 20 s** behind a leader that answered but could not commit, and 44 more were refused only after 12 to 20 s. [The fix](bugs/P05-writes-wait-for-a-leader.md).
+2. **A write had no reply in 20 s** behind a leader that answered but could not commit, and 44 more were refused only after 12 to 20 s. [The fix](bugs/fixed/P05-writes-wait-for-a-leader.md).
    It did not recur on 85d7cb6: in seed 42003 the leader was stuck in the same way, and the slowest reply was a 503 after 17.4 s.
-   But 39 refusals in that run [blamed the bucket's quota](bugs/N-a-stalled-catalog-blames-the-quota.md), though the fault fails only reads by the catalog's compactor.
+   But 39 refusals in that run [blamed the bucket's quota](bugs/fixed/N-a-stalled-catalog-blames-the-quota.md), though the fault fails only reads by the catalog's compactor.
 
 ## The sets
 The first seven use the recorder, at 4,000 records a second but for `usual`. The rest are scripts.
@@ -165,7 +165,7 @@ No seed was run twice. The load average was 300 to 670 for most of the runs on s
 | hostile | 58002 (0.8M): **a**, **d**; vacuous: one tenant's last census failed. 58102 (1.1M): held |
 | upgrade, rolling | 58003 (0.5M): held. 58004 (0.4M): **a** |
 | collector | 58005: **13**, **17**. 58006: **17** |
-| dated | 58016: **17**, and **13** for 180 lines with times in whole seconds. It ran with `deploy/collector.yaml` as changed by 5903e6c, which [has that cost](bugs/N-a-line-that-the-collector-reads-again.md) |
+| dated | 58016: **17**, and **13** for 180 lines with times in whole seconds. It ran with `deploy/collector.yaml` as changed by 5903e6c, which [has that cost](bugs/fixed/N-a-line-that-the-collector-reads-again.md) |
 | files, runbook, folder, doors, frozen, upgraded, names | 58007 to 58013: held. `runbook` wrote too few files to show query nodes merging |
 | takeovers, moved, stamps, lapsed, steps | 58018, 58019, 58020, 58031, 58029: held |
 | deadlines, too old, raised, flight | 58017: **15**. 58022: **23**. 58023: **24**. 58024: **25** |
@@ -183,8 +183,8 @@ On a build of 728466b from a few minutes before it was committed, `orphans` held
 | --: | --- |
 | 29 | `--keep-all` without checkpoints [doubled every merge that an earlier recovery had set aside](bugs/N-an-upload-outlives-its-retry.md): 7,640 logs became 16,040 rows |
 | 30 | A plain recovery, and at once one without checkpoints but with `commits/`, [doubled an upload that was never committed](bugs/N-an-upload-outlives-its-retry.md). Without the first it did not. That is the order of events in seed 56015, whose record is gone, so 29 would explain that seed too |
-| 31 | With `commits/` put back beside an older catalog, [a node served the store without its last 20 commits](bugs/N-file-names-lag-behind-commits.md), and said nothing |
-| 32 | [A bucket's clock that was ahead for ten graces dropped every record](bugs/N-a-clock-that-is-wrong-for-two-graces.md), though the node's clock was right. The guarantees admit that |
+| 31 | With `commits/` put back beside an older catalog, [a node served the store without its last 20 commits](bugs/fixed/N-file-names-lag-behind-commits.md), and said nothing |
+| 32 | [A bucket's clock that was ahead for ten graces dropped every record](bugs/fixed/N-a-clock-that-is-wrong-for-two-graces.md), though the node's clock was right. The guarantees admit that |
 | 33 | A leader that had been frozen for 67 s, and woke half a second before its link to the bucket, [answered one search from its old snapshot](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md#still-open). It was marked stale, but the limit was 8 s, and the snapshot had expired. This was a known issue |
 
 ### What starvation broke
@@ -255,7 +255,7 @@ Four sets were added, for what the recorder barely touches. Tenants share one re
 | recoveries | 61025: **37**. And 1 of 28 recoveries doubled 2 requests, as in **16**, having lost the checkpoints and `unlisted/` |
 | orphans | 61021: **16**, with the checkpoints and `commits/` lost. That case had held in 60021 |
 | older | 61032: **31**, only for a copy that lacks a single commit |
-| collector, dated | 61005, 61006, 61016: **17**, for a single log. In 61016 the killed Collector also [read 100 lines again](bugs/N-a-line-that-the-collector-reads-again.md), whose times were whole seconds |
+| collector, dated | 61005, 61006, 61016: **17**, for a single log. In 61016 the killed Collector also [read 100 lines again](bugs/fixed/N-a-line-that-the-collector-reads-again.md), whose times were whole seconds |
 | deadlines, sickness | 61017: **15**. 61026: a lost data file stayed lost |
 | hogs | 61028: endless statements got 503s, not 429 or 504, at about the time of the full disk; their text was not kept. 61128 held. In both, hanging up was not shown in every case, since the query hardly ran |
 | the other scripts | 61007 to 61013, 61018 to 61020, 61022 to 61024, 61027, 61029 to 61031, 61033: held. So `woken` and `remerged` missed 34 and 29 this time |
@@ -263,8 +263,8 @@ Four sets were added, for what the recorder barely touches. Tenants share one re
 | | what happened on 3207f60 | on a working build with fixes for 35 and 36 |
 | --: | --- | --- |
 | 35 | [A restored store used its snapshots' numbers again](bugs/N-a-restore-reuses-snapshot-numbers.md): a tail skipped 140 of 400 new lines in silence, and pages mixed two histories | Cursors and `--follow` are refused; a bare `snapshot` or `after` is not (61536, 61736). `tenants` held (61534) |
-| 36 | [An ingester that outlived a restore acknowledged resent requests without storing them](bugs/N-an-ingester-remembers-an-undone-request.md): 250 of 250 lines. It still left one out ten minutes later | gone (61540) |
-| 37 | [27 retries were doubled](bugs/N-both-copies-of-ids-are-lost.md) after the two copies of the ids were lost in turn. Seen once | not run |
+| 36 | [An ingester that outlived a restore acknowledged resent requests without storing them](bugs/fixed/N-an-ingester-remembers-an-undone-request.md): 250 of 250 lines. It still left one out ten minutes later | gone (61540) |
+| 37 | [27 retries were doubled](bugs/fixed/N-both-copies-of-ids-are-lost.md) after the two copies of the ids were lost in turn. Seen once | not run |
 
 ## Runs on 77ead25
 No seed was run twice. The load average was about 50 to 125, and these runs shared eight cores. **Findings 38 and 39 are new, and come of this build's fixes.** Only the accident of finding 31, and a data file that was destroyed, lost an acknowledged record. The two known doublings are left out.
@@ -310,11 +310,11 @@ On this build a cursor that only the leader can check waits out a takeover, and 
 | the 143 cases of the bugs found in c796b1d | 140 held. Three **broke**, all in the Collector and all known issues: a full disk and a stop during its start lose its queue (CL4), and new settings double a file with a banner (CL6). The first run also broke 20 cases of the web UI, on a binary from a checkout whose UI had not been rebuilt. All 21 of the UI held on the binary of `make test` |
 | the 99 cases of the earlier bugs, on a3c4220 | 98 held. `half-written-files-stay-in-a-folder` showed nothing: its control plants a file under an invented name, which is now kept. A corrected copy, checked by a second engineer, holds; RC2's file has the verdict |
 | the recorder, seed 70104 | 14,736,253 records acknowledged, through 52 faults and 20 changes of leader. Only the two known doublings broke. Vacuous for "floods told 429" |
-| CI, on 79a50df | **Broke** `HonestCause` with seed 1. [The rig had frozen its own bucket](bugs/N-the-tests-freeze-their-own-bucket.md) |
+| CI, on 79a50df | **Broke** `HonestCause` with seed 1. [The rig had frozen its own bucket](bugs/fixed/N-the-tests-freeze-their-own-bucket.md) |
 | the recorder, seed 5502, at 6,000 records a second, after the further fixes of the write path | 10,093,173 records acknowledged, through 52 faults and 21 changes of leader. Only the two known doublings broke. Vacuous for "floods told 429" |
 
 ## Runs on 79a50df
-The recorder calls its runs vacuous for "floods told 429". That is only because it counts the status 429, which [an export no longer gets](bugs/CL2-older-sdks-drop-a-batch-on-429.md).
+The recorder calls its runs vacuous for "floods told 429". That is only because it counts the status 429, which [an export no longer gets](bugs/fixed/CL2-older-sdks-drop-a-batch-on-429.md).
 In a run with just the fault `overload`, seed 1, the flood made 8,823 tries. Of those, 1,355 were acknowledged, 4,832 got a 503 with `Retry-After`, and 2,636 got `UNAVAILABLE`. Every refusal said `overloaded`, and none went unanswered.
 So the overload was reached, and its refusals were judged under R1 and B7, which held. Only the known gaps G1 and G3 broke.
 
@@ -326,14 +326,14 @@ So the overload was reached, and its refusals were judged under R1 and B7, which
 | the recorder, seed 70105, on ccc364a | 20,309,887 records acknowledged, through 52 faults and 17 changes of leader. Only G1 and G3 broke. Vacuous for "floods told 429" |
 | the sweep of faults, seed 70106, on a6fa8e3 | held: 72,799 records, 21 faults |
 | the sweep of restores, seed 70106, on a6fa8e3 | Nothing was lost, doubled by a restore or falsely acknowledged. It **broke** in 6 of 13 restores, when every request was sent again: 26,315 records were then there twice. Forgotten ids are the likely cause, which was not traced |
-| the simulation of recoveries, seeds 0 to 7,999 | held, after [one fix](bugs/N-a-killed-recovery-costs-ids.md) |
-| the tests, on 7a4e4d6 | One **failed**: it expected [an upload that a new leader now commits](bugs/N-file-names-lag-behind-commits.md) to be deleted. No second engineer has checked its replacement |
+| the simulation of recoveries, seeds 0 to 7,999 | held, after [one fix](bugs/fixed/N-a-killed-recovery-costs-ids.md) |
+| the tests, on 7a4e4d6 | One **failed**: it expected [an upload that a new leader now commits](bugs/fixed/N-file-names-lag-behind-commits.md) to be deleted. No second engineer has checked its replacement |
 | the fault tests, beside compilers at a load of 110 to 160 | The accidents **broke** twice, and seeds 1 and 2 once before the rig was mended. In the run that was examined, the last audit's SQL got about 0.1 s of processor in its 5 s on every node |
 
 ## Runs on 831e09a and ed3cd31
 | set | outcome |
 | --- | --- |
-| the recorder, seed 7301, on 831e09a | **Broke** 27 promises, because [snapshots' numbers fell](bugs/N-numbers-fall-at-a-recovery.md) at a recovery. With the numbers put in order, only G1 and G3 broke |
+| the recorder, seed 7301, on 831e09a | **Broke** 27 promises, because [snapshots' numbers fell](bugs/fixed/N-numbers-fall-at-a-recovery.md) at a recovery. With the numbers put in order, only G1 and G3 broke |
 | the 143 cases of the bugs found in c796b1d, on ed3cd31 | 140 held. The same three **broke**, all in the Collector |
 | the 99 cases of the earlier bugs, on ed3cd31 | 98 held. `half-written-files-stay-in-a-folder` again showed nothing |
 | the recorder, seed 70107, on ed3cd31 | 11,546,701 records acknowledged, through 52 faults and 21 changes of leader. Only G1 and G3 broke. Vacuous for "floods told 429" |
@@ -378,7 +378,7 @@ Each record was counted after the upgrade, after everything was sent and loaded 
 | new build | nodes | store | the old Collector's queue | records | outcome |
 | --- | --- | --- | --- | --: | --- |
 | 08b98cd | four, with separate roles | a folder | 342 requests, for HTTP | 208,550 | held |
-| 80eabfc9, with the fix of [an old node's uploads](bugs/N-an-old-ingesters-upload-is-a-stranger.md#at-a-change-of-leader) and the three that came with it | the same | the stand-in for S3 | 393, for gRPC | 127,552 | held |
+| 80eabfc9, with the fix of [an old node's uploads](bugs/fixed/N-an-old-ingesters-upload-is-a-stranger.md#at-a-change-of-leader) and the three that came with it | the same | the stand-in for S3 | 393, for gRPC | 127,552 | held |
 | the same | three, with all roles | a folder | 342, for HTTP | 174,331 | held |
 | be031c46, with the same fixes | four, with lifetimes of seconds and a grace of 30 s | the stand-in for S3 | 370, for gRPC | 128,876 | held |
 
@@ -402,8 +402,8 @@ The second column's server was built just before b6755203 was rebased, with the 
 | with a uid, doubled when sent again | 140 | 0 |
 | without a uid, doubled when sent again | 120 | 14,715 |
 
-125 histories lost or left out records on c796b1d. The last row is the price of [forgetting the ids that cannot be vouched for](bugs/RC1-lost-records-are-acknowledged.md), and came of 83 histories.
-The 185 came of four (1046, 1133, 1160 and 1192), in each of which a lost file was put back after a recovery. Their cause [was found later](bugs/N-a-flush-that-is-put-back-is-doubled.md).
+125 histories lost or left out records on c796b1d. The last row is the price of [forgetting the ids that cannot be vouched for](bugs/fixed/RC1-lost-records-are-acknowledged.md), and came of 83 histories.
+The 185 came of four (1046, 1133, 1160 and 1192), in each of which a lost file was put back after a recovery. Their cause [was found later](bugs/fixed/N-a-flush-that-is-put-back-is-doubled.md).
 
 The same 200 seeds ran again once [records were known by their rows](bugs/N-forgotten-ids-double-retries.md). Of 222,290 records none was deleted, left out, falsely acknowledged or doubled, by a recovery or by being sent again.
 
@@ -418,32 +418,32 @@ A recovery of 4 MB, whose every request moved 100 kB a second, took 30 s and exi
 
 | | what happened | on ab81014 |
 | --: | --- | --- |
-| 3 | [A stalled export was refused after 70 s, not 60](bugs/N-a-stalled-export-is-refused-late.md) | gone |
-| 4 | [The API's description needed no key](bugs/N-the-description-needs-no-key.md) | gone |
-| 5 | [`stratum retention` exited with 1 for every failure](bugs/N-retention-exits-with-1.md) | gone |
+| 3 | [A stalled export was refused after 70 s, not 60](bugs/fixed/N-a-stalled-export-is-refused-late.md) | gone |
+| 4 | [The API's description needed no key](bugs/fixed/N-the-description-needs-no-key.md) | gone |
+| 5 | [`stratum retention` exited with 1 for every failure](bugs/fixed/N-retention-exits-with-1.md) | gone |
 | 6 | [`recover` doubled a request that was retried across the upgrade from e3ae1b8](bugs/N-recover-doubles-across-the-upgrade.md), and exited with 0 | gone |
 | 7 | [A leader that woke from a freeze](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md) gave a 400 for its successor's snapshots | gone |
-| 8 | [A file that pm2 had rotated was stored again](bugs/N-a-name-from-pm2-is-another-file.md) | gone |
+| 8 | [A file that pm2 had rotated was stored again](bugs/fixed/N-a-name-from-pm2-is-another-file.md) | gone |
 | 9 | [Equal first lines of two files were stored once](bugs/N-equal-openings-of-a-file.md), even from two folders | gone |
-| 10 | [After `--keep-all` without checkpoints, retries were doubled](bugs/N-ids-are-lost-with-the-checkpoints.md) | gone |
+| 10 | [After `--keep-all` without checkpoints, retries were doubled](bugs/fixed/N-ids-are-lost-with-the-checkpoints.md) | gone |
 | 11 | A suspended leader whose wall clock was set back [gave an old snapshot as fresh](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md) | gone |
 | 12 | [A leader that woke from a long freeze](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md) called a file missing that its successor had rightly deleted | not seen |
-| 13 | [A killed Collector read 100 lines again](bugs/N-a-line-that-the-collector-reads-again.md) | not seen, but **still open** for lines without a date: on 1ef0c25, 100 and 240 were doubled |
+| 13 | [A killed Collector read 100 lines again](bugs/fixed/N-a-line-that-the-collector-reads-again.md) | not seen, but **still open** for lines without a date: on 1ef0c25, 100 and 240 were doubled |
 | 14 | With `catalog/` and `commits/` lost, `--keep-all` [keeps an upload of e3ae1b8 beside its retry](bugs/N-recover-doubles-across-the-upgrade.md), and exits with 3 | gone |
 | 15 | As a flood of connections without a key begins, a new connection [waits 3 s for a place](bugs/N-a-query-waits-for-a-flood.md), which its query's timeout does not count. The answers were right | **still there** |
 | 16 | With both copies of the checkpoints lost, `--keep-all` [keeps an upload that was never committed](bugs/N-an-upload-outlives-its-retry.md) beside the merged file that has its records, and exits with 3. It doubled 88 batches in seed 54015 | **still there** if `commits/` is lost too. Gone from the small case with it intact, but see seed 56015 |
 | 17 | [A log that a program sends to the Collector twice is doubled](bugs/N-a-retry-to-the-collector-is-doubled.md) | **still there** for a single log; gone for a batch of 100 |
 | 18 | [A retry that was cut across the upgrade from e3ae1b8 was doubled](bugs/N-retry-cut-across-the-upgrade.md) | gone |
-| 19 | [`recover` exited with 0 though a file was lost with `commits/`](bugs/N-a-flush-lost-with-the-commits.md) | gone |
+| 19 | [`recover` exited with 0 though a file was lost with `commits/`](bugs/fixed/N-a-flush-lost-with-the-commits.md) | gone |
 | 20 | [On a folder, a paused leader kept the lead](bugs/U10-admitted-limits-of-leadership.md) | gone |
 | 21 | [A frozen leader gave an old snapshot as fresh](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md) | gone |
-| 22 | [A frozen node stamped a log 42 s early](bugs/N-a-frozen-node-stamps-logs-early.md) | gone |
+| 22 | [A frozen node stamped a log 42 s early](bugs/fixed/N-a-frozen-node-stamps-logs-early.md) | gone |
 | 23 | While the bucket's clock was 40 days behind, a log of 40 days ago was stored and shown, though the retention was 30. It was hidden once the clock was right, and no other record was harmed | **still there** |
-| 24 | [An ingester was paused while the retention was raised](bugs/N-rejected-by-an-old-retention.md) from 2 days to 30. As it woke, 28 s later, it counted 17 logs of 5 days ago as too old, in a 200. Clients do not send those again; here another try had stored them | **found on it** |
-| 25 | [Seven Flight SQL statements ended after 14 to 17 s](bugs/N-flight-has-a-deadline-for-each-call.md), with a limit of 12, under a crowd and a throttled bucket. In the small case, with a limit of 5 s, preparing waited 4 s for the leader and reading then had 5 s of its own. No answer was wrong | **found on it** |
+| 24 | [An ingester was paused while the retention was raised](bugs/fixed/N-rejected-by-an-old-retention.md) from 2 days to 30. As it woke, 28 s later, it counted 17 logs of 5 days ago as too old, in a 200. Clients do not send those again; here another try had stored them | **found on it** |
+| 25 | [Seven Flight SQL statements ended after 14 to 17 s](bugs/fixed/N-flight-has-a-deadline-for-each-call.md), with a limit of 12, under a crowd and a throttled bucket. In the small case, with a limit of 5 s, preparing waited 4 s for the leader and reading then had 5 s of its own. No answer was wrong | **found on it** |
 | 26 | The fix of 16 keeps its markers under `data/`, where these checks take every object for a data file. A recovery's removal of markers was judged a deletion of data, and the fault that spoils data files stopped the recorder. No data file was deleted | **new in it**; the checks' assumption, and no broken promise. **Gone on 8b51689,** which moves the markers: `upgrade` holds again. `recover` and `mixed` were not run on it |
-| 27 | [A backup of `catalog/`](bugs/N-an-old-backup-is-taken-for-another-store.md) was put back after a recovery that had lost `cluster/`, `commits/` and the checkpoints too. `recover` and the nodes refused it as [another store's](../docs/runbook.md#accidents), presumably since that recovery gave the store a new identity. The advice, to copy each store again, does not fit. Once `catalog/` was deleted, `recover` worked, and every record was there once | **found on it**; seen once, and not reproduced |
-| 28 | An old backup of `catalog/` was put back under running nodes. About 6 s later [SlateDB's compactor panicked](bugs/N-the-catalogs-compactor-panics-after-a-restore.md) on one of them: `the stored epoch is lower than the local epoch`. The node caught that, logged that it would start the compactor again, and ran on. No answer was wrong, but no node should panic | not seen; **found on 8b51689**, once, and not reproduced |
+| 27 | [A backup of `catalog/`](bugs/fixed/N-an-old-backup-is-taken-for-another-store.md) was put back after a recovery that had lost `cluster/`, `commits/` and the checkpoints too. `recover` and the nodes refused it as [another store's](../docs/runbook.md#accidents), presumably since that recovery gave the store a new identity. The advice, to copy each store again, does not fit. Once `catalog/` was deleted, `recover` worked, and every record was there once | **found on it**; seen once, and not reproduced |
+| 28 | An old backup of `catalog/` was put back under running nodes. About 6 s later [SlateDB's compactor panicked](bugs/fixed/N-the-catalogs-compactor-panics-after-a-restore.md) on one of them: `the stored epoch is lower than the local epoch`. The node caught that, logged that it would start the compactor again, and ran on. No answer was wrong, but no node should panic | not seen; **found on 8b51689**, once, and not reproduced |
 
 The slow traces on 62a37f9 came at load averages of 240 and more. They have not come again, and are not explained. Its late Flight SQL query was probably finding 25.
 
@@ -494,11 +494,11 @@ On 3207f60, from a fresh clone whose dependencies were already compiled. `make d
 | [The guide](../docs/guide.md), on the stand-in for S3: keys, TLS, two nodes, the Collector, `verify`, the rules of the alerts | worked. The steps for AWS, Docker and Kubernetes were not run |
 | [The runbook](../docs/runbook.md), on a folder: an older, absent or damaged catalog; `--keep-all`; a lost manifest; a moved folder; a mistaken retention; lost indexes; a damaged data file; a new secret | each ended with every record once. Two stores in one place were refused, with its message |
 | The set `runbook` on S3, which also has a full bucket and a whole restore, seed 64701 | held |
-| The catalog's tables cut short | [the node never said so](bugs/N-a-short-table-is-taken-for-an-outage.md) |
+| The catalog's tables cut short | [the node never said so](bugs/fixed/N-a-short-table-is-taken-for-an-outage.md) |
 | Flags, routes, metrics, alerts and quoted messages, against the program; every link; every test that a bug's file names | one message was misquoted |
 
 The documents were also wrong in these ways, and have been corrected. [The projected bill](../docs/sizing.md#a-month-projected) left out the space for ids, which nearly doubles it at full rate. The runbook said that retries double nothing,
-and did not explain the alert for records that equal stored ones. The guarantees said that a catalog always gets its last commit back. `verify`, `recover` and `retention` left an empty folder behind if `--store` is mistyped, which was [changed later](bugs/N-a-mistyped-store-leaves-a-folder.md).
+and did not explain the alert for records that equal stored ones. The guarantees said that a catalog always gets its last commit back. `verify`, `recover` and `retention` left an empty folder behind if `--store` is mistyped, which was [changed later](bugs/fixed/N-a-mistyped-store-leaves-a-folder.md).
 
 ### Again, on 71e8f959
 From a build of that commit with its web UI, and not from a fresh clone. The demo's own command, `stratum-lab demo`, printed its link after 54 s. In Chromium "Find the cause" offered two spikes, and named release 2.4.1 of `payments` and `ledger-db`.

@@ -1,7 +1,7 @@
 # An id for every record
 
 [The first design](retries.md) gave ids to single records only on a quiet cluster and for five minutes, hashed the sender's bytes into 64 bits, and acknowledged every match in full. Each of those
-lost or doubled records ([E01](bugs/E01-equal-events-dropped.md) to E13). They shared one cause, the definition of ids, so that was changed once. [The guarantees](../docs/guarantees.md#acknowledged-means-durable-once) state the rule.
+lost or doubled records ([E01](bugs/fixed/E01-equal-events-dropped.md) to E13). They shared one cause, the definition of ids, so that was changed once. [The guarantees](../docs/guarantees.md#acknowledged-means-durable-once) state the rule.
 
 ## Decisions
 
@@ -25,7 +25,7 @@ The simulation found two faults in the first attempt, both in recovery. A file's
 - **Measured,** once each and on a machine with a load of 60 to 90, so roughly: 12M of Kestrel's records, sent as fast as one ingester and a leader of its own took them into a folder.
   The ingester used 51 s of processor against e3ae1b8's 38, and the leader 10 against 3.5. `ids/` had 190 MiB, twice, against 70. A leader with `--memory 512MiB` took 30M at 520,000 a second within 370 MiB.
   One with 256 MiB took 690,000 a second, and peaked at 258 MiB. Later runs give [the wait for an ack](cost-of-fixes.md), and [`--scenario overload`](bugs/N-acks-fall-under-overload.md).
-- **The list of segments** was one row of the ledger, with about 90 bytes for each million ids. It is now [a tree](bugs/N-the-list-of-id-segments-grows.md), of which that row is the top.
+- **The list of segments** was one row of the ledger, with about 90 bytes for each million ids. It is now [a tree](bugs/fixed/N-the-list-of-id-segments-grows.md), of which that row is the top.
 - **Each segment has a Bloom filter** of 2 bytes for each id, [for ids that are scattered](bugs/N-random-uids-without-a-time.md). That is 4 more stored bytes for each record.
 - **Upgrading:** there is no way back. [The guide](../docs/upgrading.md) says what to do.
 

@@ -111,7 +111,7 @@ A second engineer listed what must hold, and read each rule against it.
 
 | must hold | what broke it | now |
 |---|---|---|
-| No two commits store one record | [A paused adoption](bugs/N-a-paused-adoption-doubles-a-retry.md), which the checker found. It is older than registrars | It heeds the horizon |
+| No two commits store one record | [A paused adoption](bugs/fixed/N-a-paused-adoption-doubles-a-retry.md), which the checker found. It is older than registrars | It heeds the horizon |
 | "Stored" is said only of rows in the current history | A registrar that had lost its leader went on answering, and could outlive a restore | The asker has the leader confirm the assignment, if any id is found |
 | Each id is found, or lies within the horizon | A recovery or a backup trusted a cluster manifest with another number of shards | They refuse it, unless the last commit and the checkpoints are lost too |
 | Nothing under `ids/` changes behind a recovery | A paused registrar uploaded and deleted as soon as it woke | Its archiver stands still unless it was fed within 8 s. As with a leader, a freeze of all clocks defeats that |

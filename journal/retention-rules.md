@@ -18,8 +18,8 @@ That is why a rule may name nothing else. Cutoffs of a day or more are whole min
 | files from before a change | hidden by the predicate, and rewritten when a retention has ended in them, by the code that [purges](purges.md) use | to sort them all at once, which rewrites the store for a typing mistake, and cannot be undone |
 | undoing | the leader keeps the rules of the last grace, and drops a row only when all of them would | to drop by the newest rules |
 | rules that are raised after the grace | a *floor* for each selector hides what may have been dropped, for good | to show what happens to be left, which makes counts depend on the compactor's progress |
-| many changes | [a change carries the clocks over](bugs/PG4-each-change-restarts-every-grace.md), and [covered floors are forgotten](bugs/PG6-after-64-changes-nothing-is-dropped.md) | a clock for the last policy alone, as it was first built. Rules that changed daily then freed nothing |
-| retries of what a rule refused | [ids by place](bugs/PG1-records-that-a-rule-refused-are-never-stored.md) | to store and hide those records |
+| many changes | [a change carries the clocks over](bugs/fixed/PG4-each-change-restarts-every-grace.md), and [covered floors are forgotten](bugs/fixed/PG6-after-64-changes-nothing-is-dropped.md) | a clock for the last policy alone, as it was first built. Rules that changed daily then freed nothing |
+| retries of what a rule refused | [ids by place](bugs/fixed/PG1-records-that-a-rule-refused-are-never-stored.md) | to store and hide those records |
 | ids | kept for the longest retention | by class. An id does not tell its row's level |
 | a change without `rules` | keeps them | removes them, as a PUT might. A script from before rules would then delete a year of audit logs |
 

@@ -21,7 +21,7 @@ In its test, a leader that takes a third of what is offered stays busy, and no a
 | Keep each upload's ETag in its entry, and trust a young file that still has it | Nearly as weak as the next, for a new field in every entry |
 | **Read up to 16 MB a second, and beyond that only see that the files are there** | Built, for records under ten minutes old |
 
-**That narrowed a guarantee, and [the allowance has since been removed](bugs/KN4-a-flood-of-retries-is-acknowledged-unread.md).** In a flood, a retry may be acknowledged although a file that holds its rows was damaged in the minutes since the bucket verified its upload. A missing or shortened file is still noticed,
+**That narrowed a guarantee, and [the allowance has since been removed](bugs/fixed/KN4-a-flood-of-retries-is-acknowledged-unread.md).** In a flood, a retry may be acknowledged although a file that holds its rows was damaged in the minutes since the bucket verified its upload. A missing or shortened file is still noticed,
 and so is any damage for older records, which are what people send again after an accident.
 
 A claim is also now ruled out of most files by its times alone, and a row group that is known to be sound no longer queues for memory.

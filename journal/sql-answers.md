@@ -86,9 +86,9 @@ first 1,500 were answered wrongly before the cure. Where DuckDB overflows and we
 
 ## PostgreSQL as a reference
 
-DuckDB's generator has no lists, decimals, time zones or intervals, and most wrong answers that were found later lay there ([W3](bugs/W03-sql-times-and-intervals.md),
-[W9](bugs/W09-sql-misread.md)). `postgres.py` starts a real PostgreSQL. It puts some 200 forms of expression to both, over edge values, once as constants and once as
-columns, and some 90 whole queries, each also by the plan for little memory. It found [one more class](bugs/N-equal-scalar-subqueries.md) by itself.
+DuckDB's generator has no lists, decimals, time zones or intervals, and most wrong answers that were found later lay there ([W3](bugs/fixed/W03-sql-times-and-intervals.md),
+[W9](bugs/fixed/W09-sql-misread.md)). `postgres.py` starts a real PostgreSQL. It puts some 200 forms of expression to both, over edge values, once as constants and once as
+columns, and some 90 whole queries, each also by the plan for little memory. It found [one more class](bugs/fixed/N-equal-scalar-subqueries.md) by itself.
 
 With 400 choices of values for each form, 48,177 of 49,303 statements agree and none is wrong. PostgreSQL refuses 650, and 476 are refused by name, 472 of them for a zone that is an
 offset in text. Of 24,000 random queries from seed 5,000,000, one in 11 also by the plan for little memory, none differs from DuckDB's answer, and 2,015 are refused by name.
@@ -108,7 +108,7 @@ turned down, but only where their conditions cannot be pulled up. With the hidde
 | Spills forced, every other one by both plans | 1,200 from 7,600,000 | 1,600 from 8,600,000 | 4 |
 | On three nodes, which shuffle about a quarter | 2,000 from 7,700,000 | 2,400 from 8,700,000 | 0 |
 
-That is 50,200, and not the 100,000 on each plan that we meant to run. Those of the four that we cut down were [one bug](bugs/N-a-long-subquery-loses-its-order.md), which was fixed after this run.
+That is 50,200, and not the 100,000 on each plan that we meant to run. Those of the four that we cut down were [one bug](bugs/fixed/N-a-long-subquery-loses-its-order.md), which was fixed after this run.
 On one more, seed 8007083, the two differ and we follow the standard: in a `ROLLUP`'s total, PostgreSQL 15 does not make NULL of a key that it has folded into a constant.
 
 | | | share |
@@ -126,15 +126,15 @@ On one more, seed 8007083, the two differ and we follow the standard: in a `ROLL
 | Differ, as above | 5 | 0.01% |
 
 `postgres_catalog.py` makes a form of each function, aggregate, operator and cast in PostgreSQL's catalog whose name we have too. With 200 choices of values, 55,134 of 63,969 statements agree. PostgreSQL refuses 5,637,
-2,933 have signatures that we lack, 261 are refused by name, and 4 are [wrong](bugs/N-functions-at-the-edges.md).
+2,933 have signatures that we lack, 261 are refused by name, and 4 are [wrong](bugs/fixed/N-functions-at-the-edges.md).
 
 We also searched DataFusion's reports of wrong results, tried some 130 statements modelled on them, and put 9,081 queries of its own tests to Stratum, to commit e3ae1b8 and to PostgreSQL. That found
-[a missing sort](bugs/N-a-sort-by-time-of-day-is-left-out.md), [ignored `DISTINCT`s](bugs/N-distinct-is-ignored.md), [guards that do not guard](bugs/N-a-guard-does-not-guard.md) and an inexact `percentile_cont`.
+[a missing sort](bugs/fixed/N-a-sort-by-time-of-day-is-left-out.md), [ignored `DISTINCT`s](bugs/fixed/N-distinct-is-ignored.md), [guards that do not guard](bugs/fixed/N-a-guard-does-not-guard.md) and an inexact `percentile_cont`.
 
 ## A hundred thousand, twice
 
-Both runs used the generators and judges of `make fuzz-sql`, on nodes over a folder. The first was on a build with the fixes of [filters](bugs/N-a-filter-tests-a-namesake.md) and [orders](bugs/N-an-order-is-taken-for-an-argument.md).
-It found four wrong answers, all from [one bug](bugs/N-a-bare-key-is-misread.md). The second was on a build with that fixed, and found none.
+Both runs used the generators and judges of `make fuzz-sql`, on nodes over a folder. The first was on a build with the fixes of [filters](bugs/fixed/N-a-filter-tests-a-namesake.md) and [orders](bugs/fixed/N-an-order-is-taken-for-an-argument.md).
+It found four wrong answers, all from [one bug](bugs/fixed/N-a-bare-key-is-misread.md). The second was on a build with that fixed, and found none.
 
 | plan | first run: against DuckDB; PostgreSQL | second run |
 |---|--:|--:|
@@ -167,8 +167,8 @@ in a place that cannot affect the answer, such as a sort key after all the keys 
 
 ## A hundred thousand, with names resolved
 
-After [names were resolved before planning](bugs/N-a-bare-key-is-misread.md), 108,000 more were put to single nodes, one in 23 for little memory too: 45,000 against DuckDB from seed 31,000,000, and 63,000 against PostgreSQL from 32,000,000.
-The first 72,000 ran on the rewrite, and the others on a build with most of [its review's fixes](bugs/N-a-sort-key-takes-an-output-for-an-input.md#review). Neither had [the fix of `EXCEPT`](bugs/N-except-keeps-the-left-type.md), which another generator called for.
+After [names were resolved before planning](bugs/fixed/N-a-bare-key-is-misread.md), 108,000 more were put to single nodes, one in 23 for little memory too: 45,000 against DuckDB from seed 31,000,000, and 63,000 against PostgreSQL from 32,000,000.
+The first 72,000 ran on the rewrite, and the others on a build with most of [its review's fixes](bugs/fixed/N-a-sort-key-takes-an-output-for-an-input.md#review). Neither had [the fix of `EXCEPT`](bugs/fixed/N-except-keeps-the-left-type.md), which another generator called for.
 
 | | | share |
 |---|--:|--:|

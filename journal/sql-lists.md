@@ -28,10 +28,10 @@ The lists are checked after coercion. So `left(12345, 2)`, which PostgreSQL refu
 | A cast of a single value to a list, and of an integer to bytes or to a time of day | It wrapped the value, or gave its bits |
 | `ifnull(n, 'text')` of a number and a text that is none | It is `coalesce` now |
 | `count(DISTINCT *)`, and `max(*)` and its like | The star was the constant 1 |
-| `1 << 40`, an exact power of a decimal beyond 15 digits, `unnest` and a lone subscript of a list of lists | [They differed from PostgreSQL](bugs/N-four-types-differ-from-postgresql.md) |
-| A date compared with a number, `BIGINT UNSIGNED`, a negative scale, casts of a struct's fields that Arrow gets wrong, and sizes, types and names that were ignored | [They were misread](bugs/N-syntax-and-types-are-misread.md) |
-| A text column beside a number in `CASE` or `UNION` | [The numbers became texts](bugs/N-numbers-become-texts-in-a-case.md). PostgreSQL refuses it too |
-| A recursion that starts with a decimal of under ten places, and goes on with more | [Each value was rounded](bugs/N-a-rounded-decimal-changes-its-type.md) |
+| `1 << 40`, an exact power of a decimal beyond 15 digits, `unnest` and a lone subscript of a list of lists | [They differed from PostgreSQL](bugs/fixed/N-four-types-differ-from-postgresql.md) |
+| A date compared with a number, `BIGINT UNSIGNED`, a negative scale, casts of a struct's fields that Arrow gets wrong, and sizes, types and names that were ignored | [They were misread](bugs/fixed/N-syntax-and-types-are-misread.md) |
+| A text column beside a number in `CASE` or `UNION` | [The numbers became texts](bugs/fixed/N-numbers-become-texts-in-a-case.md). PostgreSQL refuses it too |
+| A recursion that starts with a decimal of under ten places, and goes on with more | [Each value was rounded](bugs/fixed/N-a-rounded-decimal-changes-its-type.md) |
 | `'…' -> list`, of a quoted literal | PostgreSQL takes the literal for a map |
 | `INT2 UNSIGNED`, `INT4 UNSIGNED`, `CHAR(n OCTETS)`, and a parameter such as `$1` in a part that is never run | They are rare, and have no reference |
 
@@ -64,7 +64,7 @@ These ran after 831e09a, on new seeds, on drafts of ce28d358.
 
 | generator | from seed | statements | what did not agree |
 |---|--:|--:|---|
-| `nested_postgres.py` | 592, 593 and 595 million | 46,000 | Two got a 400 for [a cast that was copied across a join](bugs/N-more-everyday-statements-are-refused.md), which is fixed. About 0.6% were skipped |
+| `nested_postgres.py` | 592, 593 and 595 million | 46,000 | Two got a 400 for [a cast that was copied across a join](bugs/fixed/N-more-everyday-statements-are-refused.md), which is fixed. About 0.6% were skipped |
 | `postgres_random.py` | 594 million | 60,000 | Two [fail unnamed](bugs/N-rare-statements-fail-unnamed.md#still-open), as on c796b1d. In five, PostgreSQL 15 does not make NULL of a key of `ROLLUP` or `CUBE` that it has folded or rewritten, and we follow the standard. One had an answer over the limit of size. The run was stopped while it cut that down, so it gave no tally, and may have had failures of further kinds |
 | `nested_postgres.py`, on a build without the rules that move filters, limits, projections and look-ups, or reorder joins | 591 million | 3,600 | One lost a subquery's order, which it keeps with those rules. So `push_down_limit` is not optional |
 
@@ -75,7 +75,7 @@ After 08b98cd, 146,069 more were each put to PostgreSQL and to two of our plans:
 |---|---|--:|--:|--:|--:|--:|--:|
 | 08b98cd, without `eliminate_limit` too | `nested_postgres.py` | 601 million | 16,355 | 16,258 | 97 | 0 | 0 |
 | The same | `postgres_random.py` | 602 million | 27,618 | 25,391 | 1,489 | 59 | 679 |
-| A draft of [the fix of floats beside decimals](bugs/N-a-case-narrows-its-results.md#everywhere-else) | `nested_postgres.py` | 603 million | 37,381 | 37,106 | 275 | 0 | 0 |
+| A draft of [the fix of floats beside decimals](bugs/fixed/N-a-case-narrows-its-results.md#everywhere-else) | `nested_postgres.py` | 603 million | 37,381 | 37,106 | 275 | 0 | 0 |
 | The same | `postgres_random.py` | 604 million | 64,715 | 61,017 | 3,558 | 137 | 3 |
 
 The 679 have `LIMIT 0`, on which the second plan failed. So `eliminate_limit` is not optional either. In the three, PostgreSQL 15 does not make NULL of a key of `ROLLUP` that it has folded, and both our plans follow the standard.
@@ -108,7 +108,7 @@ A `DISTINCT` or a window under a `LIMIT` now reads all its rows, which will show
 
 ## Whether the changed tests are as strict as at c796b1d
 
-A second engineer judged them. Those with `needs_frugal_plan()`, `overflow.slt` and the test of attempts are ([SQ1](bugs/SQ1-a-subquery-beside-attributes-is-dropped.md#review), [SQ7](bugs/SQ7-results-have-other-types.md#review), [SQ12](bugs/SQ12-a-distinct-count-does-not-spill.md#review)).
+A second engineer judged them. Those with `needs_frugal_plan()`, `overflow.slt` and the test of attempts are ([SQ1](bugs/fixed/SQ1-a-subquery-beside-attributes-is-dropped.md#review), [SQ7](bugs/fixed/SQ7-results-have-other-types.md#review), [SQ12](bugs/fixed/SQ12-a-distinct-count-does-not-spill.md#review)).
 
 - `honest.rs` lost only the argument that is now refused. `refusals.slt` now checks that refusal.
 - `fuzz_sql` had come to accept any refusal by the lists, and our own dialect as the reference for five more functions and for casts of lists and bytes. Both allowances are gone.

@@ -19,7 +19,7 @@ every request that was acknowledged before the run began is there, whole and onc
 
 ## What did not
 
-[A backup of a store that was just partly restored](bugs/N-a-backup-of-a-partly-restored-store.md) lacks its last commit.
+[A backup of a store that was just partly restored](bugs/fixed/N-a-backup-of-a-partly-restored-store.md) lacks its last commit.
 
 `--to` may be a folder with other files, a folder in the store, or the store's parent. None of those is refused, though the last two write into the store. Nothing was overwritten or deleted.
 

@@ -9,7 +9,7 @@
 
 The property test had two faults of its own, both from 267ac872. A subtraction wrapped where rows rightly left out fewer records than ids.
 And a far record gives its neighbour a half even if it is itself refused or new, so that excuse is again as it was before. These two mends have had no second reader.
-It also found [a real bug](bugs/N-one-row-cancels-two-logs-without-a-time.md), in 4 cases of 1.8M. That was fixed afterwards.
+It also found [a real bug](bugs/fixed/N-one-row-cancels-two-logs-without-a-time.md), in 4 cases of 1.8M. That was fixed afterwards.
 
 The outside recorder ran on 525f8532 with the new seed 221547: 15.7M records and 52 faults. Only the two documented gaps showed.
 

@@ -34,7 +34,7 @@ These held: keys of 15 dots, 400 nested keys in one file, a list of 3,000 member
 | A pasted line with `-p:80-90` or `-x:a,b` in it was refused, if some row had one of the items | Of 1,375 random lines, 151 that found themselves in release 0.1 no longer did. A row that has the line now settles it. 74 remain; those that were read have under four words, and so are queries |
 | `*:8080` no longer counted among the four words that make a text a line | It does again |
 
-The lines of progress have no conditional counts, and measure no durations. The manual now says so. What is still open is in [SE12](bugs/SE12-mistyped-values-that-are-still-taken-literally.md).
+The lines of progress have no conditional counts, and measure no durations. The manual now says so. What is still open is in [SE12](bugs/fixed/SE12-mistyped-values-that-are-still-taken-literally.md).
 
 ## The tests that had been changed
 

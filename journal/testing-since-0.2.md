@@ -78,18 +78,18 @@ Both records ran at 10,000 records a second, with the judge that skips `@jaeger@
 
 New leads:
 
-- Purges by `/.{2,}/` or `user.id:/^\d*$/` [matched everything](bugs/N-a-vague-pattern-purges-everything.md). A revision that was emptied during a folder's listing [passed for deleted](bugs/N-an-emptied-revision-passes-for-a-deletion.md). Both are fixed.
+- Purges by `/.{2,}/` or `user.id:/^\d*$/` [matched everything](bugs/fixed/N-a-vague-pattern-purges-everything.md). A revision that was emptied during a folder's listing [passed for deleted](bugs/fixed/N-an-emptied-revision-passes-for-a-deletion.md). Both are fixed.
 - The audit writer retries a refused batch for ever. `fields attributes | sort attributes` ignores the shown map.
 
 ## From 46e06746 on
 
-Independent testing of 46e06746 found TP1 to TP8, TQ2 to TQ8 and TR1 to TR13. That of the next fixes found TS1 to TS6, TT1 to TT10 and TU1 to TU9. Thirteen of those 25 were caused by the fixes under test. One fix was undone: [that for a foreign record](bugs/N-a-foreign-document-costs-its-batch.md).
+Independent testing of 46e06746 found TP1 to TP8, TQ2 to TQ8 and TR1 to TR13. That of the next fixes found TS1 to TS6, TT1 to TT10 and TU1 to TU9. Thirteen of those 25 were caused by the fixes under test. One fix was undone: [that for a foreign record](bugs/fixed/N-a-foreign-document-costs-its-batch.md).
 A short test of the mends, on 0bfc936c, found TV1 to TV5. Three of those were caused by fixes. The mends' tests have had no second reader, and the later fixes of alerts no independent test. The load was mostly between 50 and 100, and passed 200.
 
 | run | build | result |
 |---|---|---|
 | The 256 older outside scripts | 46e06746 | 241 hold, as on 040acfe7. The other 15 are those that did not hold there |
-| The 204 newer ones | Before the mends, lightly optimised | 197 hold. KN41, KN44, AX9 and KN64 are broken as above. OP15 is broken with 0.1 as the earlier release, as [its file](bugs/OP15-upgrade-overlooks-nodes-without-a-leader.md) expects. ID11's control [passed its memory](bugs/N-larger-receipts-pass-a-small-nodes-memory.md). FW7 broke, as below |
+| The 204 newer ones | Before the mends, lightly optimised | 197 hold. KN41, KN44, AX9 and KN64 are broken as above. OP15 is broken with 0.1 as the earlier release, as [its file](bugs/fixed/OP15-upgrade-overlooks-nodes-without-a-leader.md) expects. ID11's control [passed its memory](bugs/fixed/N-larger-receipts-pass-a-small-nodes-memory.md). FW7 broke, as below |
 | A judged record, seed 9306, at 8,000 records a second | 9eff9212 | 17.8 million records and 60 faults. Two retries were counted as rejected after both copies of the ids were lost (D12, D13), and documents known only by their `_id` were then doubled (G2). `stratum recover` ended with 3 for an unconfirmed upload, where the judge demands 0 (A7). G1 and G3 broke as always. V82 held, with [the mended judge](bugs/TQ1-the-judge-leaves-out-the-trail.md) |
 | The same, seed 9307 | 0bfc936c | 21.5 million records and 60 faults. A7 broke in the same way, and so did G1 to G3 |
 | The sweep of SQL's forms | 46e06746 | Two of 231,562 compared statements differed. A node had parsed a JSON body without a severity, so one log had an attribute that the reference lacked. With `Stratum-Parse: off` that part holds |
@@ -102,15 +102,15 @@ Not run: 1,000 faults, and 100,000 seeds of the catalog's simulation.
 
 New leads:
 
-- FW7's script stored a log twice in 2 of 19 runs, and in none of 18 with 46e06746. [Its harness had killed the wrong process](bugs/FW7-a-power-cut-stores-a-log-again.md#the-scripts-rare-failure).
+- FW7's script stored a log twice in 2 of 19 runs, and in none of 18 with 46e06746. [Its harness had killed the wrong process](bugs/fixed/FW7-a-power-cut-stores-a-log-again.md#the-scripts-rare-failure).
 - On `dense`, the largest node [takes 17% more memory](cost-of-fixes.md) than with 46e06746. That is 1.1 GB of its 8 GiB.
 - Large scans now outrank merges, so quiet services might be refused. That has since been tried, and none was.
-- A purge that is sent to a query node on a backup gets a 503, yet writes tombstones and audit objects there. That is [fixed](bugs/N-a-purge-writes-into-a-backup.md).
-- A row with both a flat and a nested `u.plan` is found by either value, and counted under one. That is [fixed](bugs/N-a-key-and-a-path-of-one-name.md).
-- `a_share_of` limits trace ids in no order, so a full sample of "Find the cause" may differ between requests. That is [fixed](bugs/N-a-full-list-of-traces-differs.md).
-- [Four rules failed with purges during takeovers](bugs/N-a-kill-after-a-purge-fails-rules.md). `recover --keep-all` may keep a dropped DEBUG copy in place of its INFO resend.
-- A purge of `user:alice` also empties revisions that quote `alice@example.com`. A follower whose key is replaced, and whose patterns then change, [left its set-aside lines unsent](bugs/N-set-aside-lines-after-two-changes.md).
-- Syslog [joined a message that ends in a NUL with a counted one after it](bugs/N-a-nul-before-a-counted-message.md). ID tokens with two audiences were refused, which is [fixed](bugs/N-an-id-token-with-several-audiences.md).
+- A purge that is sent to a query node on a backup gets a 503, yet writes tombstones and audit objects there. That is [fixed](bugs/fixed/N-a-purge-writes-into-a-backup.md).
+- A row with both a flat and a nested `u.plan` is found by either value, and counted under one. That is [fixed](bugs/fixed/N-a-key-and-a-path-of-one-name.md).
+- `a_share_of` limits trace ids in no order, so a full sample of "Find the cause" may differ between requests. That is [fixed](bugs/fixed/N-a-full-list-of-traces-differs.md).
+- [Four rules failed with purges during takeovers](bugs/fixed/N-a-kill-after-a-purge-fails-rules.md). `recover --keep-all` may keep a dropped DEBUG copy in place of its INFO resend.
+- A purge of `user:alice` also empties revisions that quote `alice@example.com`. A follower whose key is replaced, and whose patterns then change, [left its set-aside lines unsent](bugs/fixed/N-set-aside-lines-after-two-changes.md).
+- Syslog [joined a message that ends in a NUL with a counted one after it](bugs/N-a-nul-before-a-counted-message.md). ID tokens with two audiences were refused, which is [fixed](bugs/fixed/N-an-id-token-with-several-audiences.md).
 
 ## From 9b607ce3 on
 
@@ -135,13 +135,13 @@ Six parts of fixes were undone: learning a file's order of dates (TZ4, TZ8), a N
 **The undoings and the other mends of those 31 have had no independent test,** nor have the fixes 7e83e462 and 95482db0, or that of ID tokens. The load was mostly between 40 and 100.
 
 What went wrong is the same as in the three rounds of testing before it: a fix that guesses, from the shape of a value or from one line of a file, is beaten within minutes by an input that its author had not thought of.
-Those that only waited for a fact, or left something where an existing reader finds it, drew no finds: [TX3](bugs/TX3-a-paused-ingester-misses-a-drop.md), [AX5](bugs/AX5-a-clean-stop-loses-audit-events.md) and [TT7](bugs/TT7-a-killed-node-leaves-a-paused-worker.md). They were also the smallest.
+Those that only waited for a fact, or left something where an existing reader finds it, drew no finds: [TX3](bugs/fixed/TX3-a-paused-ingester-misses-a-drop.md), [AX5](bugs/fixed/AX5-a-clean-stop-loses-audit-events.md) and [TT7](bugs/fixed/TT7-a-killed-node-leaves-a-paused-worker.md). They were also the smallest.
 
 | run | build | result |
 |---|---|---|
 | The fault checker, `--faults 90 --removals --alerts --shippers --backups --seed 20101` | 9b607ce3 | Passed, with 12.7 million records |
-| The same with `--id-shards 3 --shippers --seed 20103` | 9b607ce3 | **Broke `ExactTail`.** That is [fixed](bugs/N-a-tail-repeats-an-adopted-retry.md) |
-| CI | acf0b757 | Two tests of syslog **failed**, by [a race](bugs/N-a-node-is-ready-before-its-syslog-port.md) that is fixed. It was stopped among the unit tests |
+| The same with `--id-shards 3 --shippers --seed 20103` | 9b607ce3 | **Broke `ExactTail`.** That is [fixed](bugs/fixed/N-a-tail-repeats-an-adopted-retry.md) |
+| CI | acf0b757 | Two tests of syslog **failed**, by [a race](bugs/fixed/N-a-node-is-ready-before-its-syslog-port.md) that is fixed. It was stopped among the unit tests |
 | The fault checker, `--runs 4 --faults 90 --seed 20201` | The server of d2eca9cd, as are all below | All four passed: 360 faults, 51.2 million records and 41,843 checked answers. The cores were not idle |
 | Judged records, seeds 9411 and 9412, at 8,000 records a second | | 11.8 and 15.1 million records, and 60 faults each. **Both broke D12 and D13,** 6 and 14 times: the replies to cut retries counted records as left out. Those that were read came after both copies of the ids had been lost. Seed 9412 **broke A7,** since `stratum recover` ended with 3. G1 to G3 broke as always. The judge was the mended copy |
 | The newer outside scripts | | Of the first 190 of 204, all hold but KN44, KN64 and AX9 |
@@ -171,4 +171,4 @@ Each was seen once, or only read.
 - A successful look at usage shows a service's patterns, and leaves no audit event. A hanging mount of the file of keys may stop revocations in silence. `key new --expires 6m` means minutes.
 - `*:>2999` took four times as long as on 040acfe7, and the Collector's masking about 2.5 times the CPU.
 - Purged records return from very small pieces of a retry, on 040acfe7 too. A damaged file of another service may block a follower. The replacement of a slow registrar has had no independent test.
-- After an interrupted restore, `verify` said "no catalog" until a node had started. That is [fixed](bugs/N-verify-refuses-a-half-restored-backup.md).
+- After an interrupted restore, `verify` said "no catalog" until a node had started. That is [fixed](bugs/fixed/N-verify-refuses-a-half-restored-backup.md).

@@ -16,7 +16,7 @@ Jaeger's UI 2.23 refuses a whole trace for an attribute without a value, or a li
 So the first is `""` and the second is counted as dropped, unless `raw_traces=true` is given. Empty texts, keys and maps, and zeros, are the same both ways.
 
 ## Held
-- 113 statements with quotients, against PostgreSQL: unions with floats and decimals, `LATERAL`, windows, `HAVING`, `CASE`, `ROLLUP`, outer references. 104 agree, four are refused, two differ in their last places, and three are [open](bugs/N-some-sums-divide-as-integers.md).
+- 113 statements with quotients, against PostgreSQL: unions with floats and decimals, `LATERAL`, windows, `HAVING`, `CASE`, `ROLLUP`, outer references. 104 agree, four are refused, two differ in their last places, and three are [open](bugs/fixed/N-some-sums-divide-as-integers.md).
 - Flight SQL gives such a quotient as a decimal and the sum as a `BIGINT`. Parameters are refused there and over HTTP, as documented.
 - `İ` in `ILIKE` and in a search's wildcards of the body, before and after files were summarized. A whole word `izmir` does not find `İZMİR`; `izm*` does.
 - Grafana's query strings, old and new, but for a time with an unescaped `+02:00` in a search of version 3, which is a 400.

@@ -8,7 +8,7 @@ The load was light, and most cases ran once.
 
 | | |
 |---|---|
-| [Pages across releases repeat and skip rows](bugs/N-pages-across-releases-repeat-rows.md) | fixed |
+| [Pages across releases repeat and skip rows](bugs/fixed/N-pages-across-releases-repeat-rows.md) | fixed |
 | [The old `recover` forgets the retries of parsed rows](bugs/N-an-old-recover-misreads-parsed-rows.md) | open |
 | The old release refuses a backup of level 0 until a new node has opened it | now in docs/upgrading.md |
 | The old `recover` takes a store of level 1 that has lost `catalog/` and `cluster/`, and leaves it at level 0. All records were there once | now in docs/upgrading.md |

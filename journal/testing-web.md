@@ -14,7 +14,7 @@ Real nodes on the stand-in for S3, real clients, and Chromium. The promises were
 
 ## Open
 
-- [Lines of one time interleave across requests](bugs/N-equal-times-of-lines-interleave.md), and [a fast crash loop ranks after its callers](bugs/N-a-fast-crash-loop-ranks-after-its-callers.md).
+- [Lines of one time interleave across requests](bugs/N-equal-times-of-lines-interleave.md), and [a fast crash loop ranks after its callers](bugs/fixed/N-a-fast-crash-loop-ranks-after-its-callers.md).
 - A key can still get a 401 from a node that lacks it, if that node first asks about it in a new leader's first second. Ending that needs the leader to say whether its list is complete. This is from reading.
 - A key that has gained `write` on a peer gets a 403 where the change has not arrived.
 - SQL cannot name the order of arrival. So the statement that a search shows orders equal times otherwise, and its `LIMIT` may pick other rows among them.

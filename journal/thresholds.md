@@ -1,6 +1,6 @@
 # Testing the code behind thresholds
 
-[QY2](bugs/QY2-the-window-counts-rows-in-the-wrong-group.md) was a wrong count that began at 131,072 groups. The random comparisons with a plain engine had run thousands of queries against that code, and none could have found it: their data has a few thousand groups. The scan has about sixty such sizes, at which it flushes, batches, gives up a shortcut or takes another.
+[QY2](bugs/fixed/QY2-the-window-counts-rows-in-the-wrong-group.md) was a wrong count that began at 131,072 groups. The random comparisons with a plain engine had run thousands of queries against that code, and none could have found it: their data has a few thousand groups. The scan has about sixty such sizes, at which it flushes, batches, gives up a shortcut or takes another.
 
 ## Options
 

@@ -22,4 +22,4 @@ no longer has, so the pattern's ends are now trimmed of all that a colour code c
 
 Case folding is derived from Rust's own tables, and a test holds it to those of `regex-syntax` for every letter.
 
-**Version 1** reads JSON that has white space around it or half a surrogate pair in it, and colour codes with colons. [W14](bugs/W14-has-token-misses-words.md) says how older stores stay right.
+**Version 1** reads JSON that has white space around it or half a surrogate pair in it, and colour codes with colons. [W14](bugs/fixed/W14-has-token-misses-words.md) says how older stores stay right.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Release 0.3 could write at levels 0, 1 and 2. It had twelve named gates, four fields that only release 0.1 read, and a mode in which the cluster's secret alone made a node. Each gate doubled a path that CI ran on one side only, since the tests with an old binary need `STRATUM_OLD_BIN`. Two of the gates were holes: below level 2 a backup's secret could follow the live catalog, and at level 0 act as a node ([KN51](bugs/KN51-a-backups-secret-follows-the-catalog.md)). Level 3 would have made it four.
+Release 0.3 could write at levels 0, 1 and 2. It had twelve named gates, four fields that only release 0.1 read, and a mode in which the cluster's secret alone made a node. Each gate doubled a path that CI ran on one side only, since the tests with an old binary need `STRATUM_OLD_BIN`. Two of the gates were holes: below level 2 a backup's secret could follow the live catalog, and at level 0 act as a node ([KN51](bugs/fixed/KN51-a-backups-secret-follows-the-catalog.md)). Level 3 would have made it four.
 
 ## The choice
 

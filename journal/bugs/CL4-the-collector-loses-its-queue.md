@@ -33,7 +33,7 @@ What was tried or weighed: fewer requests in flight only narrow the gap, since e
 
 ## Review
 A second engineer upgraded from c796b1d's settings with a backlog, from gRPC and from HTTP, and went on through outages, rotations and eight kills or stops. All 198,000 records were there once.
-A third sent the script 300 signals at random moments of its starts, and filled queues on a full disk. Batches were all kept, but [single spans were not](N-small-requests-outgrow-the-collectors-reserve.md), and [the script had two faults](N-the-collectors-script-miscounts-and-misses-a-stop.md).
+A third sent the script 300 signals at random moments of its starts, and filled queues on a full disk. Batches were all kept, but [single spans were not](fixed/N-small-requests-outgrow-the-collectors-reserve.md), and [the script had two faults](fixed/N-the-collectors-script-miscounts-and-misses-a-stop.md).
 A fourth attacked the rewinding in six runs of 80 s, with kills of the script and of the Collector, two scripts on one folder, a frozen node and compaction. All 688,000 spans and 200,000 lines were stored once. The script also ended well on 96 torn or garbled queues.
 
 ## How it ended

@@ -7,7 +7,7 @@ Found by reading the manual. A stock Collector drops a batch after five minutes 
 
 **Cause.** A node has no disk, so in an outage it can only refuse.
 
-**Fix.** The manual's settings for rsyslog and for Python's client are now run through an outage, a kill and a restart, and both had to be mended ([IN1](IN1-rsyslog-drops-every-line-after-an-outage.md), [IN5](IN5-pythons-client-gives-up-at-once.md)).
+**Fix.** The manual's settings for rsyslog and for Python's client are now run through an outage, a kill and a restart, and both had to be mended ([IN1](fixed/IN1-rsyslog-drops-every-line-after-an-outage.md), [IN5](fixed/IN5-pythons-client-gives-up-at-once.md)).
 
 **Still open.** Fluent Bit, Vector, Filebeat and Promtail have not been run. No reply can make a shipper keep what its settings tell it to drop.
 

@@ -9,7 +9,7 @@ An independent reading of the journal and the manual listed it. `in_trace:` and 
 
 **Not built.** The traces of the search's own rows could be looked up in the index at any time, but only up to 1,000 of them. The rows that match would then depend on their number, and on the page.
 
-The same entry named `extract`, which is [fixed](KN37-extract-divides-as-an-integer.md), and that `0.5` is a float in SQL, which stays a listed difference.
+The same entry named `extract`, which is [fixed](fixed/KN37-extract-divides-as-an-integer.md), and that `0.5` is a float in SQL, which stays a listed difference.
 
 ## Outcome
 Each answer states the reach, and the test now asserts that.

@@ -5,7 +5,7 @@
 
 Found by bench/clients.py. It has one request of 512 records in flight and a queue of 2,048, and the README did not say so.
 
-**Fix.** The README gives settings for queues that are 128 times as large, and the test takes them from its text. It also points to the Collector for outages and high rates. Larger batches [lost records](TY6-the-readmes-batches-are-too-large.md).
+**Fix.** The README gives settings for queues that are 128 times as large, and the test takes them from its text. It also points to the Collector for outages and high rates. Larger batches [lost records](fixed/TY6-the-readmes-batches-are-too-large.md).
 
 **Still open.** An SDK at its defaults drops as before. The queue is the client's, and a node may not acknowledge sooner than the bucket does.
 

@@ -12,7 +12,7 @@
 **What is left.** If both copies of a segment are lost, `stratum recover` restores the ids of uids from the rows, and a leader does not. The manual says to run it.
 The id of a pair with one time is not logged, so after the first fault a cut retry can double its other log.
 
-Its receipt now [shows](TI3-a-resend-moves-a-shared-receipt.md) that it has a stamped log, by which it could be picked for the log. That was not built.
+Its receipt now [shows](fixed/TI3-a-resend-moves-a-shared-receipt.md) that it has a stamped log, by which it could be picked for the log. That was not built.
 
 ## How it ended
 The rows of such records have the column `_name`, and an ingester that meets a loss [commits their ids again](../ids-in-rows.md) before it judges any. Rows from before level 3 still need `stratum recover`.

@@ -1,7 +1,7 @@
 # KN56: In the storm, about half of the queries time out
 
 - **State:** open
-- **Test:** [KN60](KN60-busy-programs-starve-queries.md) has those of the starvation below. The rest is a matter of rates, which no test without timings can show. The same goes for KN57, KN59 and KN73
+- **Test:** [KN60](fixed/KN60-busy-programs-starve-queries.md) has those of the starvation below. The rest is a matter of rates, which no test without timings can show. The same goes for KN57, KN59 and KN73
 
 ## What was tried
 A query that has used 400 ms moves to threads that run only on idle cores. The scheduler ages queries so that small ones cannot starve a large one, but the kernel knows nothing of that. So while panels fill the cores, large queries get nothing, and keep their places.
@@ -9,7 +9,7 @@ A cure ran all queries in front for 10 s whenever those threads had got under a 
 
     stratum-lab bench --preset storm --records 1M --cores 9 --rate 150k --in-flight-max 2M --duration 80s --timeout 20s --settle-max 5s --check-each 1 --memory 3GiB
 
-Three runs each, in turn, fully optimised, on cores of their own. The second build also had [the smaller caches](KN58-the-budgets-pass-the-first-alarm.md), and the two changes were not timed apart. No checked answer was wrong.
+Three runs each, in turn, fully optimised, on cores of their own. The second build also had [the smaller caches](fixed/KN58-the-budgets-pass-the-first-alarm.md), and the two changes were not timed apart. No checked answer was wrong.
 
 | | e4404e80 | with both |
 |---|--:|--:|

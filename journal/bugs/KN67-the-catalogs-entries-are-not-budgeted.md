@@ -10,7 +10,7 @@
 Only a query that had been stopped emptied the caches. A node that its entries or [its heap's fragments](N-the-leader-grows-in-a-soak.md) had filled kept them, and went on growing.
 
 ## Fix
-A node of 512 MiB or more empties its caches while it is above 91% of `--memory` without its queries. And since [KN58](KN58-the-budgets-pass-the-first-alarm.md), a quarter of `--memory` is left for what has no budget, where a tenth was.
+A node of 512 MiB or more empties its caches while it is above 91% of `--memory` without its queries. And since [KN58](fixed/KN58-the-budgets-pass-the-first-alarm.md), a quarter of `--memory` is left for what has no budget, where a tenth was.
 
 ## Cost
 Such a node reads everything from its disk or the bucket.

@@ -24,9 +24,9 @@ The same bytes are a log whose clock was wrong for a while, whose stated times m
 c796b1d loaded 661 files: the first 700 lines of real logs in many formats, and each line of the table of layouts. The new build loaded them twice into the same store, with the same notes. There were 34,623 rows before and after. A later run with 675 files went from 34,707 to 34,708, by one line that c796b1d had refused.
 
 ## Review
-A second engineer compared 700 random mixtures of layouts with c796b1d, and found that [one `ERROR` got expired lines stored as new](N-one-error-stores-expired-lines-as-new.md).
-Another found that the narrowed `known_issue_` test loses nothing, since its former lines are now in a test that passes. But [messages that begin with numbers could lose their times](N-the-second-pass-misreads-lines.md).
-A tester of 831e09a found [four more ways](N-a-message-moves-its-line.md) for a message to give the time.
+A second engineer compared 700 random mixtures of layouts with c796b1d, and found that [one `ERROR` got expired lines stored as new](fixed/N-one-error-stores-expired-lines-as-new.md).
+Another found that the narrowed `known_issue_` test loses nothing, since its former lines are now in a test that passes. But [messages that begin with numbers could lose their times](fixed/N-the-second-pass-misreads-lines.md).
+A tester of 831e09a found [four more ways](fixed/N-a-message-moves-its-line.md) for a message to give the time.
 
 ## How it ended
 The proof was checked again and holds. Its test now asserts the side that is taken.

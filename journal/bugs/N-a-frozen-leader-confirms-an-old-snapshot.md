@@ -47,7 +47,7 @@ And a jump of the bucket's clock minutes earlier was taken for a new freeze, so 
 When the bucket falls silent, every query is still answered: within 2.5 s at first, and within 150 ms from the third second on (`stale_answers_come_in_time_when_the_bucket_falls_silent`).
 
 Real nodes were frozen for a minute with all their clocks: a leader, a follower whose leader died, and both together. All 16 queries that awaited them were answered fresh, and had the log that was stored meanwhile.
-Such a node also [stamped its first logs early](N-a-frozen-node-stamps-logs-early.md).
+Such a node also [stamped its first logs early](fixed/N-a-frozen-node-stamps-logs-early.md).
 
 A third engineer tried the date in the heartbeat, by reading and in the simulation. A node added up every freeze that it had ever noticed, so after one of 70 s, a later one of 10 s cost it a stale answer that was due.
 It now counts only those since its replica was confirmed (`catalog/src/gaps.rs`), and the test fails without that.

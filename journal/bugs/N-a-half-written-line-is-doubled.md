@@ -4,7 +4,7 @@
 - **Test:** `cli::files::a_line_that_is_still_being_written_is_stored_once_it_is_whole`, `a_last_line_that_ends_where_a_buffer_does_waits_until_the_file_is_finished`, `half_a_line_whose_writer_cannot_be_seen_is_stored_and_later_the_whole`
 
 ## How it showed
-A program that buffers its output leaves its file ending within a line for most of the time. Since [E03](E03-ingest-doubles-files.md)'s fix, each run stored that fragment, and the next run the whole line.
+A program that buffers its output leaves its file ending within a line for most of the time. Since [E03](fixed/E03-ingest-doubles-files.md)'s fix, each run stored that fragment, and the next run the whole line.
 
 ## Cause
 The end of the file was taken for the end of a line.

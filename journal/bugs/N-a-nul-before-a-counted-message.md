@@ -7,6 +7,6 @@ Independent testing left it as a lead. It takes both framings on one connection,
 
 **Cause.** A NUL ends a message only before a priority, or a pause.
 
-**Tried and undone.** To end it before a count and a priority too. `fuzz_frames` then showed that a length without a priority could reach across such a NUL or not, depending on where the reads ended. Forbidding that [joined all later messages of a sender that only counts](TZ9-a-nul-in-a-counted-message.md), which is worse.
+**Tried and undone.** To end it before a count and a priority too. `fuzz_frames` then showed that a length without a priority could reach across such a NUL or not, depending on where the reads ended. Forbidding that [joined all later messages of a sender that only counts](fixed/TZ9-a-nul-in-a-counted-message.md), which is worse.
 
 **Outcome.** The NUL is text, and no byte is lost. The manual states that reading, and `a_nul_before_a_count_is_text_and_no_byte_is_lost` now asserts it.

@@ -7,7 +7,7 @@
 In a check from outside. A client with a valid key connected in the first half second of a flood of connections without one. Its query, with a `timeout_ms` of 900, got the right answer after 3.0 to 3.4 s, in three floods of three.
 
 ## Cause
-The fix of [M03](M03-keyless-clients.md) bounds the connections that have yet to show a key. A newcomer waits up to 3 s for a place, and only then is its request read and its deadline set.
+The fix of [M03](fixed/M03-keyless-clients.md) bounds the connections that have yet to show a key. A newcomer waits up to 3 s for a place, and only then is its request read and its deadline set.
 
 ## Fix
 When the places are full, a newcomer's first bytes are looked at while they are still in the kernel. If they have a valid key, it needs no place. That works for plain HTTP/1, which is also what most proxies speak to a node. Its test was not run on the old code.

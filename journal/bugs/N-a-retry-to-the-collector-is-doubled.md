@@ -4,7 +4,7 @@
 - **Test:** `go::collector::a_batch_with_certain_times_that_is_sent_to_the_collector_twice_is_stored_once`, `a_batch_that_is_sent_to_the_collector_twice_under_one_key_is_stored_once`, `batches_that_differ_only_beside_a_nan_are_each_stored_once`, `the_collector_keeps_equal_events_that_chance_could_explain`; the limit: `go::collector::a_batch_with_coarse_times_that_is_sent_to_the_collector_twice_is_kept_twice`
 
 ## How it showed
-It came with the fix of [E12](E12-stored-after-the-client-left.md). A batch of 20 logs with times in nanoseconds is sent to the Collector twice, as an SDK does if the Collector's reply is lost. 40 are stored.
+It came with the fix of [E12](fixed/E12-stored-after-the-client-left.md). A batch of 20 logs with times in nanoseconds is sent to the Collector twice, as an SDK does if the Collector's reply is lost. 40 are stored.
 
 ## Cause
 `deploy/collector.yaml` gave each log a random uid, so the two tries were different records. Without the uids, their times would have told the retry.

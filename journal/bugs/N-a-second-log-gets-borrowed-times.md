@@ -23,7 +23,7 @@ One or two expired lines, or expired bare Unix times, get the time of the line b
 
 So do up to 4,096 lines without levels between two logs of another layout, if they are over a day from those. They look like a listing, after which the log resumes. c796b1d obeyed their times, and 831e09a did where they crossed a 512th line.
 
-So do one or two such lines that are over a minute late. They are the same text as [a date that a message quotes](N-a-message-moves-its-line.md), which would move the rest of that message.
+So do one or two such lines that are over a minute late. They are the same text as [a date that a message quotes](fixed/N-a-message-moves-its-line.md), which would move the rest of that message.
 
 ## Review
 A second engineer found that the narrowed `known_issue_` test loses nothing, since its former lines are now in `a_second_log_in_one_stream_keeps_its_times`.

@@ -20,7 +20,7 @@ The fixes since e3ae1b8 caused it. The promise is 80%. Each build ran the five s
 No other promise broke: no record was lost or doubled, refusals were retryable, and no node passed its memory.
 
 ## Cause
-e3ae1b8 turned the ids of records off at a high rate ([E02](E02-cut-retries-on-a-busy-cluster.md)). With them on, the leader needs a fifth of the core, mostly in two serial tasks: the one that writes the catalog, and the one that archives ids.
+e3ae1b8 turned the ids of records off at a high rate ([E02](fixed/E02-cut-retries-on-a-busy-cluster.md)). With them on, the leader needs a fifth of the core, mostly in two serial tasks: the one that writes the catalog, and the one that archives ids.
 The nodes' counters and their threads' times, taken every 5 s, showed that neither got it.
 
 1. **The catalog's threads were equals among some thirty that decode and encode.** The leader wrote 0.4 versions a second, where it had written 5. Acks took up to 10 s, and clients gave up and sent again what was stored: at times half of all records.
@@ -115,7 +115,7 @@ A second engineer made the last seven runs, and undid or broke each of these in 
 Fixes 3 and 4 were not undone.
 
 ## After queries lost their niceness
-a7cdaa3e has [that change](KN60-busy-programs-starve-queries.md), and the cheaper refusals of 265b2a64. Five runs side by side on an otherwise idle machine, fully optimised, with `--settle 1s`, which breaks `NoOrphans` in each:
+a7cdaa3e has [that change](fixed/KN60-busy-programs-starve-queries.md), and the cheaper refusals of 265b2a64. Five runs side by side on an otherwise idle machine, fully optimised, with `--settle 1s`, which breaks `NoOrphans` in each:
 
 | seed | 8410 | 8411 | 8412 | 8413 | 8414 |
 |---|--:|--:|--:|--:|--:|
@@ -127,7 +127,7 @@ e4404e80 had 102% and 95% in its two whole runs. One margin is thin, so this sta
 
 On a machine at a load of 30 to 155, e4404e80 **failed** at 56%. Lightly optimised builds of the change had 117%, and **failed** at 19% and 30% as the load tripled after their peaks.
 
-**Seed 8413 broke `HonestCause`,** and so did three of those four runs, that of e4404e80 among them. The one that was read was a 503 for a trace, from a node that could not confirm its snapshot while the cluster was only overloaded. It was not looked into then, and is [now fixed](N-a-stale-look-up-is-a-503-at-once.md).
+**Seed 8413 broke `HonestCause`,** and so did three of those four runs, that of e4404e80 among them. The one that was read was a 503 for a trace, from a node that could not confirm its snapshot while the cluster was only overloaded. It was not looked into then, and is [now fixed](fixed/N-a-stale-look-up-is-a-503-at-once.md).
 
 ## After large queries lost theirs
 c766d504, lightly optimised, on four cores of a machine that was not idle. One run after another, each with `--duration 60s`:

@@ -15,7 +15,7 @@ A leader that was not following another cannot tell a restart from a restore, so
 The old nodes cannot be changed, so a cure would have to keep the leader from skipping. Neither way was built:
 
 - It must choose before it answers, when it has heard of no node. To skip nothing soon after an upgrade would let a store that is restored then answer an old number with other rows.
-- To take the skip back once an old node calls would make numbers fall, which [breaks tails](N-numbers-fall-back-under-an-old-leader.md) on the new nodes.
+- To take the skip back once an old node calls would make numbers fall, which [breaks tails](fixed/N-numbers-fall-back-under-an-old-leader.md) on the new nodes.
 
 ## How it ended
 No node of c796b1d runs beside a new one any longer. The test is gone.

@@ -37,7 +37,7 @@ For a merge those are all. For a flush they are the rows under an id in a segmen
 They are what that sweep would write, from the same durable state, so they put no more at risk.
 The first test has both cases, and with 646a48f finds 2 logs for 1, and 200 for 100. The simulation of recoveries lost no event on 600 new seeds (70000 to 70599), though it never harms `unlisted/`, and its equal rows are always one record.
 
-**Spans and logs with a uid** need no marker. A recovery in doubt works out their ids from the rows of the merged files that it keeps, and an upload in question gives up each record of such a name, [unless that file is the older](N-recover-drops-namesakes.md) (`catalog/retried_records.rs`).
+**Spans and logs with a uid** need no marker. A recovery in doubt works out their ids from the rows of the merged files that it keeps, and an upload in question gives up each record of such a name, [unless that file is the older](fixed/N-recover-drops-namesakes.md) (`catalog/retried_records.rs`).
 That holds whatever else is lost, and however the tries were stamped. It reads those merged files once more. Since rows keep [their deliveries](RC3-recover-drops-one-of-two-histories.md#fix), a flush gives up its other records too, if those files have equal rows for a whole block or for a certain piece of it.
 
 The markers were at first under `data/`, where they misled whatever takes each object there for a data file.
@@ -88,7 +88,7 @@ as with the deposed leader above. Nor did a file count that only one of two lead
 `last_commit::tests` holds both.
 
 A fifth engineer reviewed those, and the fixes for a lost `commits/` and an earlier recovery. `rebuild::chain_tests` runs random chains of flushes, merges, sweeps and recoveries over equal rows. It loses data files,
-and loses or puts back the checkpoint, the markers and the list, each apart. It models `ids/`, `commits/` and the cuts, and runs the real plan. No marker cost a record in 60,000 chains. It found [an older way to lose one](N-an-old-checkpoint-hides-a-recovered-file.md), which is fixed.
+and loses or puts back the checkpoint, the markers and the list, each apart. It models `ids/`, `commits/` and the cuts, and runs the real plan. No marker cost a record in 60,000 chains. It found [an older way to lose one](fixed/N-an-old-checkpoint-hides-a-recovered-file.md), which is fixed.
 
 With real nodes (seeds 59300 to 59302) no record was lost. The merges that a recovery had set aside were kept once in all four cases. Two of the open cases showed: three batches were doubled with `unlisted/` lost,
 and one with `commits/` lost just after the sweep that deleted its retry. A sweep writes the list before it archives ids, so by reading, the fix for a lost `commits/` may take until the next sweep.

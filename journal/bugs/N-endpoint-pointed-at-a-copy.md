@@ -8,7 +8,7 @@ With a relay between a node and its bucket, which was switched to a copy, as a c
 A leader acknowledged into the copy, and left the original's standby refusing its own store.
 
 ## Cause
-[L01](L01-a-copy-joins-the-original.md)'s proof of place was made once, when a node joined.
+[L01](fixed/L01-a-copy-joins-the-original.md)'s proof of place was made once, when a node joined.
 
 ## Fix
 A commit or a swap from another node names its new objects, and the leader looks for each in its own bucket before it adds any (`catalog/src/node/place.rs`). If one is missing, that node must prove its place again.
@@ -43,7 +43,7 @@ A second engineer found that while the bucket was slow, the leader looked beside
 The story of copies had gained a node, and so other runs for its seeds. It now runs both ways.
 
 A third engineer saw both tests of a repointed ingester fail with the look taken out, and found no test made less strict. Looks for uploads that fail or hang hold up only the commits that need them, and move no lead.
-`a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one` was unchanged, and passed, but [by the luck of its 20 seeds](N-refused-commits-on-a-very-slow-bucket.md).
+`a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one` was unchanged, and passed, but [by the luck of its 20 seeds](fixed/N-refused-commits-on-a-very-slow-bucket.md).
 The look for the previous commit is that engineer's.
 
 A fourth engineer saw its test fail without it, and tried to make it depose an honest leader. A leader looks only for an object that it has written or listed itself, and removes that only after the next commit.
@@ -52,7 +52,7 @@ A fourth engineer saw its test fail without it, and tried to make it depose an h
   Deleting `commits/` under it did, and that write took 0.9 s. Each record was there once at the end.
 - The simulation's failing HEADs had spared this look. What it costs when it fails too is now under Cost, and has a test.
 
-That review missed that the look [gave up too soon on slow reads](N-slow-reads-stop-commits.md), which an end-to-end test showed.
+That review missed that the look [gave up too soon on slow reads](fixed/N-slow-reads-stop-commits.md), which an end-to-end test showed.
 
 A further engineer read the check of the anchor, and killed leaders under load on a bucket that lost replies. None took its own bucket for a copy.
 

@@ -39,7 +39,7 @@ Conversely, a file that has grown is the same file though its time of last write
 ## A third pass
 Truncation keeps a file's inode and birth, but frees its blocks. So on ext4 a note has the file's first block (`ingest::blocks`), and the tests are in `ingest::identity::tests::rewrites`.
 - A block that has moved shows that the file was overwritten. A short one then keeps all its lines, and so does a long one after `copytruncate`. Of 450 overwrites of files up to 60 KB, all moved it. Of 300 of larger ones, 2 did.
-- So a block that has stayed proves little, and does not tell logrotate's `copy` from `copytruncate`. Nor does it [show a touch](N-a-new-night-is-taken-for-a-touch.md).
+- So a block that has stayed proves little, and does not tell logrotate's `copy` from `copytruncate`. Nor does it [show a touch](fixed/N-a-new-night-is-taken-for-a-touch.md).
 - File systems that copy on write move blocks at any write, and are not asked.
 
 The price is that a short file without dates which has grown, and is fetched into its place without its time, is stored again, as an unchanged one already was.
@@ -68,7 +68,7 @@ In each row, a run sees the same files, notes and replies in both histories. So 
 | a file gets all its long text and more between `copytruncate` and the next load, and its blocks do not show it | logrotate's `copy` | every long file at each such rotation | the command says so |
 | two machines with no `--host` load equal long text, and share no notes | a second container loading one file | every long file at each run in a container | it says how many lines the node had |
 | two machines' equal files with dates are fetched in turn to one path without their exact times, or lie there as `app.log` and `app.log.1` | one file fetched twice, or logrotate's `copy` | every short file at each `scp` | silent |
-| two machines with no `--host` write equal distinctive text, and [nothing shows replicas](N-ingest-takes-peers-for-copies.md#still-open) | a copy | every file that is copied | it says so if the text could be a timer's |
+| two machines with no `--host` write equal distinctive text, and [nothing shows replicas](fixed/N-ingest-takes-peers-for-copies.md#still-open) | a copy | every file that is copied | it says so if the text could be a timer's |
 
 docs/cli.md promises, as it did at c796b1d, that none of the third column is doubled. Have the job rename its file or state a time, and give each machine a `--host`.
 

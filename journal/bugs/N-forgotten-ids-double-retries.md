@@ -1,7 +1,7 @@
 # N: After a recovery, logs without a uid are doubled when they are sent again
 
 - **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
-- **Found by:** the random histories of copies, on b6755203. It came of [an earlier fix](RC1-lost-records-are-acknowledged.md)
+- **Found by:** the random histories of copies, on b6755203. It came of [an earlier fix](fixed/RC1-lost-records-are-acknowledged.md)
 - **Test:** `accidents::resending::records_whose_ids_are_lost_are_known_by_their_rows`, `a_backup_whose_ids_are_newer_than_its_files_stores_just_what_it_lacks`, `a_lost_file_costs_the_records_of_later_ones_nothing`, `selection::tests::rows_that_have_lost_their_ids_make_a_retry_by_the_same_rule`. The first three were seen to fail with the server of 831e09a. The limit: `a_recovery_gives_a_keyed_log_without_a_time_its_id_back`
 
 ## How it showed
@@ -30,7 +30,7 @@ So is a record that was stored under a key by 831e09a or earlier, whose row does
 
 ## Review
 A second engineer ran 150 recoveries of stores that three releases had written, with folders lost, replaced or overlaid, and sent most requests again. No record was missing afterwards, and the resending doubled only rows of earlier releases. One chain of recoveries that had lost files again and again doubled some by itself, with exit 3. A request of 1,050,000 logs was known by its rows.
-[An ingester that was not stopped](N-an-overlooked-ingester-asks-for-no-rows.md) was missed.
+[An ingester that was not stopped](fixed/N-an-overlooked-ingester-asks-for-no-rows.md) was missed.
 
 ## How it ended
 The plain proof, a retry against equal new logs, does not cover a log that came under a key: its row keeps a hash of that key, so it could be found by all but its time.

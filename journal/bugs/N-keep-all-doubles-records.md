@@ -4,7 +4,7 @@
 - **Test:** `accidents::salvage::uploads::an_input_that_is_kept_beside_part_of_its_merge_loses_only_what_that_has`, `rebuild::tests::a_merge_that_is_incomplete_and_lacks_an_input_doubles_nothing`, `an_input_less_the_rows_of_one_output_is_what_the_other_outputs_have_of_it`, `no_merge_parts_equal_rows`, `a_file_is_cut_in_far_less_memory_than_its_rows_take`, `two_merges_that_shared_an_input_that_is_still_there_double_nothing`, `a_merge_is_passed_over_if_complete_ones_have_all_its_lost_inputs`, `a_merge_gives_way_to_one_that_took_all_its_lost_inputs`, `a_merge_that_was_merged_again_doubles_nothing`, `a_damaged_output_that_was_merged_again_replaces_its_inputs`, `two_tries_that_divided_their_rows_differently_do_not_make_a_complete_merge`, `two_cuts_of_a_file_that_have_the_same_row_do_not_cancel_two_of_a_third`, `rebuild::random_tests`; the side that we take: `rebuild::tests::two_merges_that_shared_only_some_lost_inputs_are_both_kept_whole`, `a_damaged_file_that_an_incomplete_merge_took_loses_no_row`
 
 ## How it showed
-By reading [L03](L03-recover-drops-merged-files.md) and [L07](L07-recover-without-checkpoints-doubles.md), which accept two kinds of double. In both, more than the catalog is lost, and the command exits with 3.
+By reading [L03](fixed/L03-recover-drops-merged-files.md) and [L07](fixed/L07-recover-without-checkpoints-doubles.md), which accept two kinds of double. In both, more than the catalog is lost, and the command exits with 3.
 
 1. An input of a merge is lost, so its outputs are kept. But they do not add up to its inputs: it was cut short, or dropped expired rows, or an output is lost too. So the inputs that remain are kept as well.
 2. A node died between an upload and its commit. The try that was committed has been merged again and deleted, and both copies of the checkpoint are lost.

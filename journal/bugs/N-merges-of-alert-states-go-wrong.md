@@ -25,7 +25,7 @@ None of these misses a firing or has a wrong last word.
 
 | seeds | it shows |
 |---|---|
-| 2967 | An end is dated too late, which is the cost of [TO3](TO3-a-state-that-is-readable-again-repeats-alerts.md)'s fix. Letting that alert find its own end would send its start again |
+| 2967 | An end is dated too late, which is the cost of [TO3](fixed/TO3-a-state-that-is-readable-again-repeats-alerts.md)'s fix. Letting that alert find its own end would send its start again |
 | 1924 | A node told the webhook of a start, and died before it reached Alertmanager. The next owner had more rows, and told both of the same firing with an earlier start. No node can tell two receivers at once, and Alertmanager would show the earlier start anyway. The check was left as it is. The seed passes now, but only since its timing has changed |
 
 A late alert still ends at a window that cannot be read at all.

@@ -8,7 +8,7 @@ Eight clients sent requests of 5,000 logs, each with a random `log.record.uid` a
 The node peaked at 349 MiB in a second run. Another writer of that tenant once waited 11 s. No record was lost or doubled. Logs with stated times and no uids kept acks at 0.5 s or less for 9 million.
 
 ## Cause
-The fix of [E05](E05-retry-changed-on-its-way.md) leaves the observed time out of such a log's id, so that it is known if a Collector reads it again. The id is then ordered by the uid's first 8 bytes.
+The fix of [E05](fixed/E05-retry-changed-on-its-way.md) leaves the observed time out of such a log's id, so that it is known if a Collector reads it again. The id is then ordered by the uid's first 8 bytes.
 If those are random, each log is looked up in another page of the index, which is a GET once the index has outgrown the leader's cache.
 
 ## Fix

@@ -11,20 +11,20 @@ Of 50,200 random queries, 7 got a 400 that does not name the construct. Statemen
 |---|---|---|
 | 8000045, 8019167, 8016891, 8014843 | Inside `ARRAY[...]`, a column of an outer query, or a `WITH` query, is not found | The planner plans a list's items without their context |
 | 8017006, 8018696, 11011704 | A key of `ROLLUP` or `CUBE` that is a date plus a number | Type coercion changes the key's name |
-| 7015923 | Two kinds of text are compared | [A wrong answer](N-a-filter-tests-a-namesake.md) that happened to fail |
+| 7015923 | Two kinds of text are compared | [A wrong answer](fixed/N-a-filter-tests-a-namesake.md) that happened to fail |
 | | `a.k` among the outputs, beside another that is called `k` | A schema cannot hold both names |
 | | `USING` of intervals, in a statement with a subquery | The keys were replaced by their lengths, and `USING` must have plain columns |
 
 ## Fix
 `ARRAY[...]` of anything but literals becomes a call of `make_array`. A computed key of a grouping set gets an alias (`sql::dialect::grouping_sets`). The output `a.k` is called `"a.k"` where `k` is taken.
-A join whose keys are replaced becomes one with `ON`. A [bare key](N-a-bare-key-is-misread.md) is found beside `||` or a minus sign, and in a later `ON`.
+A join whose keys are replaced becomes one with `ON`. A [bare key](fixed/N-a-bare-key-is-misread.md) is found beside `||` or a minus sign, and in a later `ON`.
 
 Four more were fixed later:
 
 | | fix |
 |---|---|
 | A key of `ROLLUP` or `CUBE` such as `(a + 1) * 2` was a syntax error, since the parser took it for a list of keys | It gets one more pair of parentheses before it is parsed (`sql::dialect::grammar`) |
-| A subquery did not find the bare key of some joins, and a bare key was a duplicate beside `a.k` | [Names are resolved before planning](N-a-bare-key-is-misread.md) |
+| A subquery did not find the bare key of some joins, and a bare key was a duplicate beside `a.k` | [Names are resolved before planning](fixed/N-a-bare-key-is-misread.md) |
 | A correlated subquery was worked out for the rows that `CASE` keeps from it too, and could divide by zero | For those rows, an outer value that it divides by or casts from text is made NULL (`sql::dialect::guards`) |
 | Seeds 12045430, 15030212 and 15030252: DataFusion did not recognise the computed `ORDER BY` of a grouped `string_agg` in the sort below it | When such a plan fails, the key is worked out in a projection first (`cautious_rules`) |
 
@@ -45,8 +45,8 @@ And three after c796b1d, on whose server `sql::scripts::grammar` and `sql::scrip
 | Two outputs without an alias that the planner calls alike, as in `SELECT 1::int, 1::float` or `SELECT NULL, NULL` | The statement is planned again, with each such output called after its text |
 | A test of `CASE` that could itself fail did not guard a subquery. No test guarded a subquery in a later test, or the value that is compared with one | The first is a guard like any other. A later test moves into a `CASE` in the `ELSE`, and the value is made NULL for the other rows |
 
-Two aggregates that differ only in the type of a constant [are now answered](N-a-cast-of-a-constant-has-no-name.md). `unnest` among the outputs of `DISTINCT ON` is refused by name (`sql::scripts::everyday_forms`).
-"No field named" in a union of three had the cause of [a wrong answer](N-a-union-of-three-swaps-columns.md).
+Two aggregates that differ only in the type of a constant [are now answered](fixed/N-a-cast-of-a-constant-has-no-name.md). `unnest` among the outputs of `DISTINCT ON` is refused by name (`sql::scripts::everyday_forms`).
+"No field named" in a union of three had the cause of [a wrong answer](fixed/N-a-union-of-three-swaps-columns.md).
 
 Three tests had been loosened around these refusals, and are as they were again: `null_lists.slt` has no alias, `joins.slt` has its filter, and 500 statements with ambiguous names are compared.
 

@@ -4,7 +4,7 @@
 - **Test:** `accidents::salvage::writers::a_request_without_an_identity_that_was_uploaded_and_given_up_is_kept_once`, `ingest::tests::an_upload_is_marked_as_abandoned_only_if_no_request_without_an_id_was_acknowledged`, `rebuild::tests::an_abandoned_upload_loses_only_its_requests_without_an_id`, `rebuild::unlisted::tests`, `simulation::seeds::the_invariants_hold_across_recoveries_whatever_else_is_lost`; the side that we take: `rebuild::tests::an_upload_without_an_identity_that_nobody_gave_up_is_kept_beside_an_equal_one`
 
 ## How it showed
-In the review of [the withdrawal of commits](N-a-refused-write-is-committed-later.md). The only leader was killed during an upload, and stayed away for 18 s. The clients were refused or hung up, and their retries were each stored once.
+In the review of [the withdrawal of commits](fixed/N-a-refused-write-is-committed-later.md). The only leader was killed during an upload, and stayed away for 18 s. The clients were refused or hung up, and their retries were each stored once.
 `stratum recover`, run some seconds later, exited with 0. The two logs without a time were then there twice, and the two with one, once.
 
 ## Cause

@@ -11,7 +11,7 @@
 `job.log.2` was born after the noted file's last write, and was renamed. So is a later file with equal lines, which c796b1d [lost](N-equal-openings-of-a-file.md#a-second-pass), though it stores this one once. Only `job.log.1`, which was never renamed, shows that rotation copies. A run looks at a neighbour only if that begins with the same line.
 
 ## Still open
-To look at every neighbour would cure this. It was not done, since any `cp job.log job.log.old`, or [a rename in one tick](N-a-rename-in-one-tick-passes-for-a-copy.md), gives the same sign, and more runs would then lose lines. The loss is the worse.
+To look at every neighbour would cure this. It was not done, since any `cp job.log job.log.old`, or [a rename in one tick](fixed/N-a-rename-in-one-tick-passes-for-a-copy.md), gives the same sign, and more runs would then lose lines. The loss is the worse.
 
 ## How it ended
 [A file is new unless it is shown to be known](../file-identity.md#a-file-is-new-unless-it-is-shown-to-be-known) since afa2340c, which replaced the rules above. A copy of text without times leaves what a later generation with equal lines does, and is stored again. A follower sees the rotation, and stores it once.

@@ -4,7 +4,7 @@
 - **Test:** `sql::scripts::joins`, `sql::scripts::functions`, `sql::scripts::samples`, `sql::scripts::statistics`, `sql::scripts::correlated`; open: `sql::scripts::known_issue_a_draw_within_two_correlated_subqueries_is_refused`
 
 ## How it showed
-The fixes of [W03](W03-sql-times-and-intervals.md) and [W09](W09-sql-misread.md) refused more than had been wrong:
+The fixes of [W03](fixed/W03-sql-times-and-intervals.md) and [W09](fixed/W09-sql-misread.md) refused more than had been wrong:
 
 - `count(t.*)` beside any outer join, even of the table whose rows are kept;
 - `USING` after a `RIGHT` or `FULL` join, even of another key;
@@ -25,7 +25,7 @@ None.
 
 ## Still open
 A correlated `IN` or scalar subquery that calls `random()` is refused by name if it lies within another correlated subquery, or in a recursion. Write it as a join, or as `EXISTS`.
-Commit e3ae1b8 answered it, with [one draw for all equal outer rows](N-equal-outer-rows-share-a-subquery.md). That is right only where no two outer rows are equal, or the draw makes no difference.
+Commit e3ae1b8 answered it, with [one draw for all equal outer rows](fixed/N-equal-outer-rows-share-a-subquery.md). That is right only where no two outer rows are equal, or the draw makes no difference.
 To tell the outer rows apart they must be numbered and recorded, and rows that depend on a query further out cannot be recorded. `EXISTS` does without that. The others would have to read their draws twice, or group them.
 
 Three of 94,000 random statements are refused by name though e3ae1b8 answered them: seeds 12026832, 12045625 and 13010303. They have aggregates with conflicting orders, or one that cannot slide over a window.

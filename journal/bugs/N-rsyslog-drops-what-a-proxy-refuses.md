@@ -7,7 +7,7 @@ Found by independent testing. A stand-in answered rsyslog 8.2302 with 502 for 3 
 
 | the 502's body | lines that arrived afterwards |
 |---|--:|
-| HTML | 100, from a buffer that [is not emptied](IN1-rsyslog-drops-every-line-after-an-outage.md) |
+| HTML | 100, from a buffer that [is not emptied](fixed/IN1-rsyslog-drops-every-line-after-an-outage.md) |
 | none, or JSON | 0 |
 
 **Cause.** That version of `omelasticsearch` never reads the status, and reports those two as stored. No node sees the request. Later versions read it, and were not run.

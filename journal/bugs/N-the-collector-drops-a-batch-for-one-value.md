@@ -22,7 +22,7 @@ A value of the wrong type fails in the receiver, before any stage that can be co
 So deep a value still costs its batch among the attributes of a link, which no statement can reach. Those of a resource or a scope now become JSON too (`a_deep_value_of_a_resource_or_a_scope_costs_no_record`, which fails with the former settings).
 
 ## Review
-A second engineer sent 13,221 records with random values through it and straight to a node, and both stored the same. But [long lists were slow](N-a-long-list-holds-the-collector-up.md).
+A second engineer sent 13,221 records with random values through it and straight to a node, and both stored the same. But [long lists were slow](fixed/N-a-long-list-holds-the-collector-up.md).
 
 ## How it ended
 Its JSON reader refuses the batch, and its queue drops what it cannot read back, before or after every stage that can be configured. Its tests now assert the limit, so that they fail if a later Collector lifts it.

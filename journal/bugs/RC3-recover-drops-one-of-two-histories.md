@@ -11,7 +11,7 @@ Nodes ran on a copy, and the rest of the original was then synced into it. The r
 It passed over every file below the newest checkpoint's floor.
 
 ## Fix
-It passes over only those that the checkpoint [accounts for](RC2-a-second-sync-is-lost.md), and that no checkpoint or commit of another history names. Each other sound file is a doubt, so a plain recovery refuses.
+It passes over only those that the checkpoint [accounts for](fixed/RC2-a-second-sync-is-lost.md), and that no checkpoint or commit of another history names. Each other sound file is a doubt, so a plain recovery refuses.
 With `--keep-all` the strangers are planned for by their own lineage, and keep the rows that the other files lack (`catalog/src/rebuild/strangers.rs`). A flush gives up a row only if its id is stored too. No stranger is deleted before it expires.
 
 Both histories may have merged what they shared with their own records, so a merged stranger gives up each row that equals one of the other files. At first that left out one of two records that were equal in every field.

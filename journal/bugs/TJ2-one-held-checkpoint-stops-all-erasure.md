@@ -4,7 +4,7 @@
 - **Test:** `simulation::holds::a_hold_stops_no_purge_of_later_rows`, `a_log_key_that_cannot_be_deleted_is_emptied`, and `known_issue_an_immutable_log_key_holds_up_every_purge`
 
 ## How it showed
-Independent testing found that [OS4](OS4-one-held-object-stops-all-erasure.md) was only partly fixed. The bucket refuses to delete one object, and logs that are stored afterwards are purged. With a checkpoint held, no data file was deleted any more, and each sweep left another checkpoint. With a commit's copy held, the files went, but the purge stayed `removed`. Neither logged the manual's line.
+Independent testing found that [OS4](fixed/OS4-one-held-object-stops-all-erasure.md) was only partly fixed. The bucket refuses to delete one object, and logs that are stored afterwards are purged. With a checkpoint held, no data file was deleted any more, and each sweep left another checkpoint. With a commit's copy held, the files went, but the purge stayed `removed`. Neither logged the manual's line.
 
 ## Cause
 A sweep ended at the first control object that it could not remove: a checkpoint, and by reading also a high-water mark, a marker or a file under `damaged/`. And a purge waited for every older copy of a commit, whatever that held.

@@ -23,7 +23,7 @@ The upload's ids name its keyed requests, and so those hashes. The purge is give
 Its test is the former known issue, with more cases.
 
 ## What is left
-A row *without* a key in such an upload still goes if it has the time and content of a purged one. In one history it is the lost first try of the purged log, and in another a second event whose commit was lost. Both leave the same objects, and to keep it is [TJ4](TJ4-a-second-purge-misses-a-rewritten-upload.md).
+A row *without* a key in such an upload still goes if it has the time and content of a purged one. In one history it is the lost first try of the purged log, and in another a second event whose commit was lost. Both leave the same objects, and to keep it is [TJ4](fixed/TJ4-a-second-purge-misses-a-rewritten-upload.md).
 If the purged log had a key, the histories do differ. But its tombstone has only a hash, which does not show that, and in a block without an identity neither did its row.
 
 A keyed try that was cut otherwise than the purged one is now kept, with its neighbours.

@@ -8,7 +8,7 @@
 Independent testing let a burst pass a rule, lowered its limit, and stopped the query node for longer than snapshots can be read. On its return the rule fired for that burst.
 
 ## Cause
-The catalog then no longer says which windows have gained rows, so all were judged again by the rule as it is now, back to an hour before its last edit. [TS5](TS5-a-readable-state-has-old-windows-judged-anew.md) and [TW8](TW8-a-relation-has-a-purge-or-an-edit-page-for-the-past.md) are the same mistake: a window that has had its verdict got another, with no sign that it had gained rows.
+The catalog then no longer says which windows have gained rows, so all were judged again by the rule as it is now, back to an hour before its last edit. [TS5](fixed/TS5-a-readable-state-has-old-windows-judged-anew.md) and [TW8](TW8-a-relation-has-a-purge-or-an-edit-page-for-the-past.md) are the same mistake: a window that has had its verdict got another, with no sign that it had gained rows.
 
 ## Fix
 An edit has the tenant's earlier rows counted, in about 250 steps of time (`census.rs`). After such an outage they are counted again, and only the windows over a step that has changed are judged. That serves any edit, of the search too. It also finds late records from over an hour before the edit, which were missed.

@@ -14,7 +14,7 @@ Any new span has the last 15 minutes of such a rule judged again, and any breach
 If a group trips in a window from before the edit, the same search is asked of the snapshot before the late rows. The group fires only if its value has changed. That holds for all rules, so a late log of one service no longer has an edit page for another's old burst. The snapshot is now part of the stored state, and moves on with each pass.
 
 ## What is left
-A purge of spans still trips such a rule. Counting any within 15 minutes as a loss cured that for `below`, but hid true alerts, and was undone ([UA5](UA5-a-purge-of-spans-hides-a-relations-alerts.md)).
+A purge of spans still trips such a rule. Counting any within 15 minutes as a loss cured that for `below`, but hid true alerts, and was undone ([UA5](fixed/UA5-a-purge-of-spans-hides-a-relations-alerts.md)).
 
 Under a negation, losing a span raises the count, and trips `above`. An older snapshot still has the purged spans, so comparing with it cannot tell that from late records, and a missed alert is worse.
 

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed; the rest is undecidable
 - **Test:** `tests::fields::a_sentence_after_rsyslogs_form_of_time_names_no_service`, `a_sentence_after_rsyslogs_form_of_time_is_read_as_a_header_and_stays_whole`
-- **Caused by a fix:** [TY2](TY2-rsyslogs-files-get-no-fields.md)
+- **Caused by a fix:** [TY2](fixed/TY2-rsyslogs-files-get-no-fields.md)
 
 Found by independent testing. Over `--syslog`, `2027-01-10T00:51:18.336502+00:00 Connection failed: timeout` got the service `failed` and the host `Connection`. A limited key dropped it.
 

@@ -10,16 +10,16 @@ The runs are in [lab-runs.md](../lab-runs.md).
 | lead | where it stands |
 |---|---|
 | Twelve runs broke `DamageNamed` ([the checker](../checker.md)) | **Reproduced and explained.** On a machine without an idle core, the checker's count waits for one until its deadline, and gets a 504 before it reaches the file |
-| A node reached 957 of 1,024 MiB after an overload ([faults](../faults.md)) | **Reproduced:** 951, and 994 with its SQL workers, during an overload on one core. That is within its limit, and just over the 91% at which [M02](M02-ordinary-queries-exhaust-the-node.md) stops all but the smallest queries. What held the memory was not measured |
+| A node reached 957 of 1,024 MiB after an overload ([faults](../faults.md)) | **Reproduced:** 951, and 994 with its SQL workers, during an overload on one core. That is within its limit, and just over the 91% at which [M02](fixed/M02-ordinary-queries-exhaust-the-node.md) stops all but the smallest queries. What held the memory was not measured |
 | A node with room gains 1 MiB a minute ([level memory](../level-memory.md)) | Gone at 1 GiB: that node had 524 MiB after 20 minutes and 520 after 60. It has reached the size at which freed memory is swept. A larger node was not soaked |
-| Six of 54,000 refusals in a silent bucket took over 10 s ([sick nodes](../sick-nodes.md)) | Not reproduced: in 13 silences on a busy machine, no write waited over 3.2 s. If a node's probes miss the silence, [P05](P05-writes-wait-for-a-leader.md) now bounds the wait |
+| Six of 54,000 refusals in a silent bucket took over 10 s ([sick nodes](../sick-nodes.md)) | Not reproduced: in 13 silences on a busy machine, no write waited over 3.2 s. If a node's probes miss the silence, [P05](fixed/P05-writes-wait-for-a-leader.md) now bounds the wait |
 | Seed 5043's left join got a 400 for its memory | Not reproduced in 776 faults of the mixed scenario and 120 of shuffles. [Two causes](../shuffles.md) of such refusals were cured. Which one it met is not known |
 | A p99 of 50 s for one term on `wide` ([benchmarks](../benchmark-runs.md)) | Not tried again. It came in three runs of 65812d1, and in none since |
 
-Three things that [U12](U12-zstd-bombs-and-forged-addresses.md) left out have now been tried:
+Three things that [U12](fixed/U12-zstd-bombs-and-forged-addresses.md) left out have now been tried:
 
 - **A power cut under a folder loses nothing.** A preloaded library journals each `fsync` and deletion, and a store is rebuilt from only what had been synced at some moment.
-  The test does so four times, and fails on e3ae1b8, which lacks the syncs of [U02](U02-directories-not-synced.md). A longer run had two nodes, four writers, slow syncs, 61 kills and 140 cuts.
+  The test does so four times, and fails on e3ae1b8, which lacks the syncs of [U02](fixed/U02-directories-not-synced.md). A longer run had two nodes, four writers, slow syncs, 61 kills and 140 cuts.
   After each cut, all that had been acknowledged or read was there, retries were stored once, and `stratum verify` passed. One cut went unjudged, since its node's port was taken.
   A first run of 30 cuts failed seven, because the two nodes' lines were mixed in the journal; it passed once the library locked that file. A disk that lies about a sync is not modelled.
 - **A disk that fills during a spill** fails the query, and nothing else. A distinct count, a sort, a join and a search's `stats` each had a real disk filled after 1, 20 and 70 MiB.

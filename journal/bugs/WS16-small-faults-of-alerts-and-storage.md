@@ -7,7 +7,7 @@ Found by independent testing.
 
 | it showed | now |
 |---|---|
-| A purge's dialog named neither its search nor its range, and a double click made two | Fixed with [WS1](WS1-a-purge-removes-more-than-its-dry-run.md) |
+| A purge's dialog named neither its search nor its range, and a double click made two | Fixed with [WS1](fixed/WS1-a-purge-removes-more-than-its-dry-run.md) |
 | A description lost its line breaks | Its field has several lines |
 | On a phone, rules' names wrapped at each letter | The row wraps |
 | A preview said "Never" of a rule that had fired | A long preview judges only some of the windows. It now says so in place of "Never", and finds where most measures cross their limits. It **can still miss a firing behind a step after `stats`,** as `known_issue_a_long_preview_misses_a_brief_firing_behind_a_step` shows |
@@ -21,7 +21,7 @@ It was measured, by asking for a day in 24 previews of an hour, with a window of
 ## Finding where a count crosses its limit
 Eight searches by `time()` give each group's count for each short step, and their sums tell in which windows a verdict changes (`crossings.rs`). Up to 480 of those are judged beside the samples. `tests::judging::a_long_preview_of_a_count_has_what_judging_every_window_gives` compares that with a saved rule, and `alerts::a_preview_of_a_day_finds_a_burst_between_its_samples` runs it on a node. The case was an expected failure before.
 
-It costs a read of the whole range, which is given up after 5 s. [TW4](TW4-a-long-preview-misses-counts-and-rates.md) mended three faults of it.
+It costs a read of the whole range, which is given up after 5 s. [TW4](fixed/TW4-a-long-preview-misses-counts-and-rates.md) mended three faults of it.
 
 The steps of a share, an average or a percentile do not add up, but a window's value lies between theirs. So a window is healthy if all its steps are, and the others are judged. `tests::judging::a_long_preview_finds_a_brief_firing_of_an_average` was an expected failure before. A noisy measure uses up the 480 searches, and `more` is then true.
 
