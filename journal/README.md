@@ -117,6 +117,7 @@ These eight, in order, explain why Stratum has its shape.
 | [cache.md](cache.md) | reading the bucket |
 | [local-tier.md](local-tier.md), [query-waits.md](query-waits.md) | copying each new object to one query node; the queue for a core, the lease, hedging and outages |
 | [throttling.md](throttling.md) | a bucket that says to slow down, and why a refusal is not damage |
+| [two-faults-of-buckets.md](two-faults-of-buckets.md) | throttling within a 200, and a first start in a crowded bucket |
 | [other-stores.md](other-stores.md), [packages.md](packages.md) | GCS, Azure, R2 and Ceph behind one client; how each package is tested |
 | [new-user.md](new-user.md) | what following the manual found that no test had |
 
@@ -144,7 +145,7 @@ These eight, in order, explain why Stratum has its shape.
 | [jaeger-limits.md](jaeger-limits.md) | Jaeger's parameters, huge traces, estimates and stale answers |
 | [suspects.md](suspects.md), [steps-and-patterns.md](steps-and-patterns.md) | naming the cause of a spike; pipes, patterns and relations within one scan |
 | [suspects-at-the-defaults.md](suspects-at-the-defaults.md) | finding the cause in any range that holds the incident |
-| [alerts-close-the-past.md](alerts-close-the-past.md), [alerts-delivery.md](alerts-delivery.md), [two-faults-of-buckets.md](two-faults-of-buckets.md) | why an edit closes a rule's past, and what thousands of seeds found; repeated ends and templates; throttling within a 200, and a first start in a crowded bucket |
+| [alerts-close-the-past.md](alerts-close-the-past.md), [alerts-delivery.md](alerts-delivery.md) | why an edit closes a rule's past, and what thousands of seeds found; repeated ends and templates |
 | [saved-documents.md](saved-documents.md), [alerts.md](alerts.md), [alerts-by-name.md](alerts-by-name.md) | where dashboards and rules are kept; alerts without a lease, and their redesign after thirty bugs |
 | [own-traces.md](own-traces.md) | How Stratum traces itself |
 
@@ -174,7 +175,7 @@ These eight, in order, explain why Stratum has its shape.
 | files | subject |
 |---|---|
 | [simulation.md](simulation.md), [checker.md](checker.md), [faults.md](faults.md), [bad-input.md](bad-input.md), [end-to-end-tests.md](end-to-end-tests.md) | how the promises are tested, and what that found |
-| [bugs/](bugs/README.md), [cost-of-fixes.md](cost-of-fixes.md), [outside-checks.md](outside-checks.md) | one file for each bug; what the fixes cost; the runs against the promises |
+| [bugs/](bugs/README.md), [cost-of-fixes.md](cost-of-fixes.md), [outside-checks.md](outside-checks.md) | one file for each bug, with the fixed ones in [a folder of their own](bugs/fixed/); what the fixes cost; the runs against the promises |
 | [thresholds.md](thresholds.md), [changed-tests-since-0.2.md](changed-tests-since-0.2.md), [testing-since-0.2.md](testing-since-0.2.md) | reaching the code for large data in small tests; a second reading of changed tests; what was run against the fixes |
 | [lasting-pairs.md](lasting-pairs.md), [backups-and-late-writes.md](backups-and-late-writes.md) | two redesigns that testing forced: an id window that changes no outcome; whole backups, and harmless late writes |
 | [memory-runs.md](memory-runs.md) | crowds, large queries and poisoned stores against the bounds on memory |

@@ -15,6 +15,8 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 
 ## What is weakest, worst first
 
+This was the order at release 0.2. [The known issues](../docs/known-issues.md) have today's.
+
 1. At the full rate, [queries miss their target tenfold, and with exact bounds they time out](true-rate.md#three-pairs-and-the-allocator). The best lead is room in memory. The deferral of recurring searches may do harm.
 2. In the storm, about half of people's queries time out, which is more than with 9246220c. [The cause is not known](overload-tails.md#the-storm).
 3. Nothing has run on a cloud's own storage, nor [for over five minutes on real machines](real-machines.md), where acks miss their target too.
