@@ -90,3 +90,7 @@ Still wrong:
 - Five of 40,000 refusals in the first run, and one of 14,000 in the second, took over 10 s. The cause is not known.
 - When a silent bucket returns, the standby often replaces the leader that has just recovered, which adds 2 s to the outage.
 - A leader that loses its peers is not ready only after 6.3 s, since it is deposed first.
+
+## A round that ended just too early
+
+Once the simulated workload had changed, seed 11 of `nodes_that_are_cut_off_together_are_not_ready_within_5_s` failed. The first guess was that the second renewal was seen too late, and a longer wait for it changed nothing. A trace showed the cause: a round ended after 2.8 s of silence, just short of the 3 s that make a holder out of reach, and the next ended after 4.9 s. A round now waits for the rest of that silence too, for up to 0.9 s.

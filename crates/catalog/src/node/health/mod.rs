@@ -45,8 +45,9 @@ const SILENCE_MAX: Duration = Duration::from_millis(1500);
 const HOLDER_SILENCE_MAX: Duration = Duration::from_secs(3);
 /// Two renewals.
 const LEASE_AGE_MAX: Duration = Duration::from_millis(2500);
-/// A round waits so long for the look that would show a renewal, which is quicker than starting afresh.
-const RENEWAL_GRACE: Duration = Duration::from_millis(450);
+/// A round waits so long for that silence, and for the look that would show a renewal. The next round could end
+/// after the 5 s in which a node must step aside.
+const RENEWAL_GRACE: Duration = Duration::from_millis(900);
 const SLOW_LEASE: Duration = Duration::from_millis(400);
 /// A round that overruns by this much says more of this node's processor than of its network.
 const OVERRUN_MAX: Duration = Duration::from_millis(500);
@@ -114,7 +115,8 @@ async fn play_rounds(link: &Link) {
         is_large = doubt == Some(true) || is_large && !is_well;
         let began = host.now();
         let round = play_round(link, is_large).await;
-        if host.since(began) < GOOD_READ + PEER_TIMEOUT + OVERRUN_MAX {
+        let grace = RENEWAL_GRACE * u32::from(round.has_lost_leader && round.is_lease_renewed);
+        if host.since(began) < GOOD_READ + PEER_TIMEOUT + OVERRUN_MAX + grace {
             conclude(link, &round);
         }
         if !link.health.read(Health::is_well) {
@@ -212,14 +214,17 @@ async fn silent_holder(link: &Link) -> Option<String> {
 
 /// Whether a holder that did not answer goes on renewing the lease all the same.
 async fn is_out_of_reach(link: &Link, holder: Option<String>) -> bool {
-    let is_due = silence(link) > HOLDER_SILENCE_MAX && is_lease_renewed(link);
-    let Some(holder) = holder.filter(|_| is_due) else {
+    let Some(holder) = holder.filter(|_| is_lease_renewed(link)) else {
         return false;
     };
     // One renewal may be a dead leader's last.
     let is_alive = |(of, count): &(String, u32)| *of == holder && *count >= 2;
-    let renewed = link.renewals_seen.wait_until(is_alive);
-    timeout(RENEWAL_GRACE, renewed).await.is_ok()
+    let is_due = async {
+        sleep(HOLDER_SILENCE_MAX.saturating_sub(silence(link))).await;
+        link.renewals_seen.wait_until(is_alive).await;
+        silence(link) >= HOLDER_SILENCE_MAX
+    };
+    timeout(RENEWAL_GRACE, is_due).await == Ok(true)
 }
 
 fn conclude(link: &Link, round: &Round) {
