@@ -7,7 +7,7 @@ The [last comparison](benchmark-runs.md#beside-clickhouse) had no ingest and no 
 
 ## The method
 
-`bench/compare.sh` runs four loads at once, each on eight cores of its own, six of them for the system. [docs/benchmarks.md](../docs/benchmarks.md#beside-clickhouse-and-release-01) describes them.
+`bench/compare.sh` runs four loads at once, each on eight cores of its own, six of them for the system. [docs/benchmarks.md](../docs/benchmarks.md#beside-clickhouse) describes them.
 0.1, 0.2 and ClickHouse 26.9 took turns in that order, three times, on an idle virtual machine of 32 cores (AMD EPYC). Buckets and caches were in memory.
 0.2 is commit 8eb1639b, from before the last changes to exact bounds and to the order of queries. No checked answer was wrong.
 

@@ -8,7 +8,7 @@ The month behind it had faults of its own ([synthesised-past.md](synthesised-pas
 40 of 1,882 queries failed by opening a file that did not exist. That alone makes a p99 endless. The hour before the live records was empty, so the start of
 "the last 15 minutes" cost nothing. And the compactor took some made-up entries, after which no first merge ran for five minutes.
 
-[docs/benchmarks.md](../docs/benchmarks.md) says how to run it, and `crates/past/src/lib.rs` where each part is.
+[docs/benchmarks.md](../docs/benchmarks.md) says how to run it, and `crates/past/src/lib.rs` where each part is. The runs here predate [five later mendings](where-the-time-goes.md#what-was-unlike-life-and-its-mending).
 
 ## Live records: record, then play
 
@@ -195,10 +195,10 @@ the first gives up the limit, and the second also shrinks the window, which the 
 |---|--:|--:|
 | the last 25 hours | 1/3,600 | 48M |
 | the days before | 1/72,000 | 65M |
-| ten seconds at each of 15 minutes, an hour, six hours, a day and a week ago | all | 95M |
+| a minute at each of 15 minutes, an hour and a day ago, and ten seconds at six hours and a week; at first ten seconds at each | all | 380M |
 | the median service's last 25 hours | all | 13M |
 
-**A range's bounds are moved into those ten-second stretches.** An exact bound costs the rows of its period, and anywhere else that would be nearly none.
+**A range's bounds are moved into those dense stretches.** An exact bound costs the rows of its period, and anywhere else that would be nearly none.
 
 *Ballast* is one real data file for each signal, whose rows have expired, listed as often as the true month has files, with their times and services. A query that cannot rule an entry out pays to open it,
 and finds nothing. Each is padded to a full file, and each index and summary is listed as 4,096 full parts. The merge policy then has no reason to touch them, and a test holds it to that.
@@ -209,7 +209,7 @@ and finds nothing. Each is padded to a full file, and each index and summary is 
 |---|---|
 | a filter or a scan over a service's hours or day | **By far**, but for the median service. Its segments hold few templates, and ballast has no rows to read. Use `dense` |
 | indexes, summaries and rollups of the month | Their number is true, but not their size. An older day's part has about a tenth of a true one's postings (computed), and a rare term has few counts |
-| an old edge | All ranges of one length share ten seconds of rows, which a cache can hold. In life they move on. A week back, summaries count by the minute, so a true edge is up to six times longer |
+| an old edge | Ranges of six hours or a week share ten seconds of rows, which a cache can hold. In life they move on. The others' row groups span a minute, where a quiet service's would span many. A week back, summaries count by the minute, so a true edge is up to six times longer |
 | ballast's footers | They are of one service |
 | the leader | It is sent no ids, and shares no cores with writers. Acks are not measured here |
 | the network | It is loopback. Each GET has S3's latency and 90 MB/s, but no node's link fills |

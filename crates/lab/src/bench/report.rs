@@ -68,7 +68,7 @@ pub struct KindReport {
     pub queries: usize,
     pub failed: usize,
     pub wrong: usize,
-    /// Of the queries, failures included. It varies far less between runs than a p99 does.
+    /// Of the queries, failures included.
     pub share_over_500_ms: f64,
     pub p50_ms: Wait,
     pub p99_ms: Wait,
