@@ -152,7 +152,7 @@ Commit 1c871104, with the same shortened run, once each, and `perf` sampling 30 
 - The three failures with round bounds were last-minute histograms of text, on empty nodes. Presumably each is charged for building the window, is then taken for a scan, and starves.
 - Exact bounds make a count of all services cost about 1,000 CPU-ms in place of 160, and a count of one 230 in place of 60. [Attempts to cut that](query-costs.md) failed.
 
-**Against 9246220c.** The storm and the acks ran in turn, three times each, with 1c871104 as 0.2; [the benchmarks](../docs/benchmarks.md#the-storm) have the ranges. The first pair was the worst for writes, and the host took much of its CPU.
+**Against 9246220c.** The storm and the acks ran in turn, three times each, with 1c871104 as 0.2; [a later entry](where-the-time-goes.md#the-storm) has the ranges. The first pair was the worst for writes, and the host took much of its CPU.
 Quiet senders are no longer refused, and before the backlog 10 of 720 queries failed against 86 of 699. But during and after the storm more queries fail than before, in every pair, though fewer records are let in. The cause is not known.
 
 The comparisons on `dense`, with 9246220c and with ClickHouse, gave nothing: every run ended at once, and my script kept the end of the backtrace and not the message. I had not rehearsed it.

@@ -137,13 +137,36 @@ The five were mended together, so the share of each is not known. Before them th
 | Each part of a day's summary of spans had the whole day's footer, of 1,239 kB | Cut each summary into 4,096 parts, which makes 290,000 files. **Or into 256, each listed 16 times** | Footers are now 22 kB for logs and 12 for spans. Recorded parts have 22. An empty part is not written, which would have spared its look-ups a read, so its neighbour is listed in its place |
 | A lead-in of 45 s let "the last minute" reach into the month | End the month's ballast sooner, which leaves those seconds thin. **Or 75 s** | The recording grew from 49 GB to 58 GiB |
 | The crowd came up to 10 s before the nodes were ready | Move the clock once they are, which they might distrust. **Or allow twice the time, and call a late run void** | They were ready 7 to 14 s early, and 1 s on the busy host |
-| The storm left the whole crowd two to six cores | **Scale the crowd with the query nodes' cores** | See below |
+| The storm left the whole crowd two to six cores | **Scale the crowd with the query nodes' cores** | [Fewer queries fail](#the-storm), since fewer are asked |
 | Old edges stood still, in files a second long | A settled minute for all five lengths of range, which needs 26 GB of data files. **Or for the three commonest** | The month has 506M rows in place of 215M. Six hours and a week keep ten seconds, now settled too, and are still too cheap |
 
 An edge that moved at the clock's pace would bring a dashboard's third refresh back to the period that its first had cached. So it moves at five sixths of that.
 On an idle cluster, an exact count of one term now takes a mean of 1,042 CPU-ms and 926 GETs. With round bounds it takes 28 and 19.
 
 **A false alarm** went too. A starved benchmark had sent two searches 11 s after making them up, and called their answers wrong because `now` had moved. `now` must now lie within the request's own time, which is stricter about an answer that ends too early.
+
+### The storm
+
+With [the shortened command](../docs/benchmarks.md#the-storm), nine query cores now get 75 people and 75 dashboards. The host withheld at most 3 CPU-seconds of each run, and none of 747 checked answers was wrong.
+
+| release 0.3 | first | second | third |
+|---|--:|--:|--:|
+| people's queries that failed, during and after | 12 of 596 | 15 of 640 | 27 of 484 |
+| those of them after the storm | 12 | 15 | 14 |
+| people's p50 ms, in the storm; after it | 594; 2,385 | 296; 2,471 | 1,388; 2,774 |
+| the quiet senders' worst ack p99, ms | 11,073 | 5,581 | 5,074 |
+
+**Most failures come after the storm,** when the rate is as at first. The cause was not traced. The earlier figures had the whole crowd on the same cores, so the difference is the benchmark's and no gain of the server's:
+
+| | 0.1 | 0.2 | target |
+|---|--:|--:|--:|
+| people's queries that fail, during and after | 37 to 44% | **46 to 60%** | none, and a p99 of 1 s |
+| everyday queries that fail, in the whole run | 26 to 38% | 21 to 37% | none |
+| quiet senders' tries refused for overload | 20 to 48% | 1 of 6,411 in all | none |
+| their worst ack p99 | 19 to 58 s | 6 to 12 s | 3 s |
+| live data, while the backlog loads | 4 to 86% | 65 to 98% | all of it |
+| records acknowledged a second in the storm | 0.40M to 1.10M | 0.30M to 0.55M | |
+| that, of the survivors' capacity | 71 to 116% | 64 to 98% | 80% |
 
 ## Each kind's CPU and rounds
 
