@@ -54,6 +54,8 @@ pub(crate) struct Row {
     pub clock: Nanos,
     /// It stated no time, and was given that of its arrival.
     pub is_stamped: bool,
+    /// A parser has made its row, which may so have a stated time even if it `is_stamped`.
+    pub is_rewritten: bool,
     /// Any try of it whose id may have expired has this time and service, and its row gives back what was sent.
     pub is_findable: bool,
     pub names_itself: bool,

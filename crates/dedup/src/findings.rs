@@ -154,7 +154,7 @@ impl Row {
     /// A record that its row names is known by that name, purged or not.
     pub(crate) fn may_equal_a_tombstone(&self, horizon: IdHorizon) -> bool {
         self.time < horizon.purged_before
-            && !self.is_stamped
+            && (!self.is_stamped || self.is_rewritten)
             && !(self.names_itself && self.is_findable)
     }
 }

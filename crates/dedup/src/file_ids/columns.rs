@@ -148,6 +148,8 @@ impl Rows {
             equals_previous: flags & 1 << 3 != 0,
             is_on_a_tick: flags & 1 << 4 != 0,
             is_findable: flags & 1 << 5 != 0,
+            // Its flush has looked for tombstones.
+            is_rewritten: false,
             may_change_service: flags & 1 << 6 != 0,
         };
         Ok(Self(izip!(sums(&steps), offsets, flags).map(row).collect()))

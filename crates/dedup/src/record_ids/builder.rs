@@ -79,7 +79,7 @@ impl IdentityBuilder {
     /// Says of the last log that a parser has made its row, which cannot give back what was sent.
     pub fn note_rewritten(&mut self) {
         if let Some(row) = self.block.rows.last_mut() {
-            row.is_findable = false;
+            (row.is_findable, row.is_rewritten) = (false, true);
         }
     }
 

@@ -91,3 +91,34 @@ async fn a_purged_log_that_had_no_identity_does_not_return() {
         );
     }
 }
+
+/// Syslog, and lines that have neither a key nor certain times, give their identity no time.
+#[tokio::test(start_paused = true)]
+async fn nor_does_a_line_whose_time_only_its_row_has() {
+    let cluster = Cluster::new().await;
+    let lines = |times: &[Nanos]| {
+        cluster.decoded(cluster.catalog.clock().unwrap(), |intake| {
+            let origin = Origin::default();
+            intake.keep_what_is_in_doubt();
+            for &time in times {
+                let sent = (&origin, crate::Sent::Unnamed(Log::default()));
+                let row = Log {
+                    time,
+                    ..Log::default()
+                };
+                let verdict = intake.push_rewritten_log(sent, &origin, row);
+                assert_eq!(verdict.unwrap(), Ok(()));
+            }
+        })
+    };
+    let times = cluster.forty_times();
+    cluster.purge_rows_of(&lines(&times[..1]).0).await;
+    let heard = cluster.catalog.hear_of_purges(crate::flush::ASK_TIMEOUT);
+    heard.await.unwrap();
+
+    let (member, answer) = lines(&times[..3]);
+    let flusher = cluster.flusher();
+    flusher.flush(&Tenant::default(), vec![member]).await;
+    let ack = answer.wait().await.unwrap();
+    assert_eq!((ack.known_rows(), ack.rejections().total()), (1, 1));
+}

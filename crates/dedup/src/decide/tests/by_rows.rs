@@ -394,6 +394,14 @@ fn a_purged_log_between_refused_ones_stays_purged() {
     }
 }
 
+/// The rows of such a block show their request, and so their tombstones do not show its key.
+#[test]
+#[should_panic(expected = r#"left: "++""#)]
+fn known_issue_a_purged_log_returns_in_a_piece_without_an_identity_under_its_key() {
+    let store = Store::with("key:a@1000000 b@2000000 c@3000000").purged(2_000_000);
+    store.check("key:b@2000000 c@3000000", "-+1");
+}
+
 #[test]
 fn a_tombstone_stops_every_equal_log() {
     for how in ["", "key:"] {
