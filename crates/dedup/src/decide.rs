@@ -62,6 +62,7 @@ pub(crate) fn decide(request: &Identity, findings: &Findings, view: &mut View) -
         findings,
         view,
         whole,
+        is_whole_certain: whole.is_some() && request.is_certain(&request.rows),
         is_shared: request.shared_rows(),
         fates: vec![Fate::Kept; request.rows.len()],
         search: Search::default(),
@@ -101,6 +102,8 @@ struct Pass<'a, 'v> {
     view: &'a mut View<'v>,
     /// The stored receipt of the request.
     whole: Option<Receipt>,
+    /// Whether that match is certain, and so that of a place in any of its blocks.
+    is_whole_certain: bool,
     /// See [`Identity::shared_rows`].
     is_shared: Vec<bool>,
     fates: Vec<Fate>,
@@ -272,7 +275,7 @@ impl<'a> Pass<'a, '_> {
                 Shape::Place { is_certain } => self
                     .view
                     .get(it.kind, it.id)
-                    .map(|_| Fate::of_match(is_certain)),
+                    .map(|_| Fate::of_match(is_certain || self.is_whole_certain)),
                 _ => None,
             });
             self.fates[at] = (place.max(entries[at].cover.map(|it| it.1))).unwrap_or(Fate::Kept);
@@ -309,7 +312,7 @@ impl<'a> Pass<'a, '_> {
         let (request, has_key) = (self.request, self.request.has_idempotency_key);
         let own = entry.parts.iter().filter_map(|part| {
             let fate = match part.shape {
-                Shape::Place { is_certain } => Fate::of_match(is_certain),
+                Shape::Place { is_certain } => Fate::of_match(is_certain || self.is_whole_certain),
                 Shape::Tie {
                     has_identity,
                     is_certain,

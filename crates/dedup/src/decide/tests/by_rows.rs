@@ -267,6 +267,13 @@ fn a_log_whose_only_neighbour_in_a_piece_was_refused_is_known() {
     store.check("b@1002 c@1003", "-+1");
 }
 
+/// No block has certain times by itself.
+#[test]
+fn an_unchanged_request_is_as_certain_beside_a_rejected_log() {
+    let request = "a@1123457 b@1323457 | c@1523457 d@1723457 !x@1923457";
+    Store::with(request).check(request, "----");
+}
+
 /// Every block of up to six logs of three kinds, in every two or three pieces.
 #[test]
 fn a_block_that_came_in_pieces_then_lacks_no_log() {
