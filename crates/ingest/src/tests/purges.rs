@@ -92,7 +92,7 @@ async fn a_purged_log_that_had_no_identity_does_not_return() {
     }
 }
 
-/// Syslog, and lines that have neither a key nor certain times, give their identity no time.
+/// Lines that have neither a key nor certain times give their identity no time.
 #[tokio::test(start_paused = true)]
 async fn nor_does_a_line_whose_time_only_its_row_has() {
     let cluster = Cluster::new().await;
