@@ -16,11 +16,11 @@ Found on release 0.3, or while its bugs were fixed. VA are of kinds that people 
 |---|---|---|
 | [KN103](KN103-a-frozen-restore-harms-the-store.md) | A frozen restore can leave the catalog unusable | open |
 | [KN104](KN104-a-purged-log-returns-under-its-key.md) | A purged log returns in a cut retry under its own key | open |
-| [KN105](KN105-a-purged-line-returns.md) | A purged line returns by syslog or `/api/v1/lines` | open |
+| [KN105](KN105-a-purged-line-returns.md) | A purged line returns by syslog or `/api/v1/lines` | fixed; for syslog it is a stated limit |
 | [KN106](KN106-a-restore-revives-sessions.md) | A restore revives sessions that were signed out | open |
 | [KN107](KN107-the-first-lines-of-a-stack-trace.md) | The first lines of one stack trace can be doubled or left out | open |
 | [KN108](KN108-a-left-out-document-is-created.md) | A bulk document that is left out has a successful item | open |
-| [KN109](KN109-a-certain-retry-counts-as-rejected.md) | A certain retry was counted as rejected | open |
+| [KN109](fixed/KN109-a-certain-retry-counts-as-rejected.md) | A certain retry was counted as rejected | fixed; caused by a fix |
 | [KN110](KN110-writes-wait-for-lost-ids.md) | Writes without a time wait while lost ids are restored | open |
 | [KN111](KN111-a-node-passed-its-memory.md) | A node reached 9.3 GB of its 8 GiB | open |
 | [VA1](../web-ui-in-an-incident.md) | Services hides a total outage among child spans | fixed; spans of one kind are counted together, and marked |
@@ -282,7 +282,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN53](../purges.md) | In a very large store, a purge takes hours or days to erase | a stated limit |
 | [KN54](fixed/KN54-own-traces-keep-values.md) | Stratum's own traces keep the values that a search asked for | fixed |
 | [KN55](fixed/KN55-a-folder-of-0.1-stays-open.md) | A folder that release 0.1 made stays open to every local user | fixed |
-| [KN56](KN56-queries-time-out-in-the-storm.md) | In the storm benchmark about half of the queries time out, which is more than with release 0.1 | open |
+| [KN56](KN56-queries-time-out-in-the-storm.md) | Queries time out in the storm benchmark: 2 to 6%, with a crowd in proportion | open |
 | [KN57](../true-rate.md) | At the full design load, everyday queries take seconds, and with exact bounds many time out | open |
 | [KN58](fixed/KN58-the-budgets-pass-the-first-alarm.md) | A query node's budgets add up to more than its first alarm, so full caches can stop and rerun large queries | fixed |
 | [KN59](../true-rate.md) | Deferring recurring searches may slow dashboards more than it helps | open |
