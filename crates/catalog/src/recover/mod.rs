@@ -13,7 +13,7 @@
 //! 5. Gather the ids (`valid_ids`, `recovered_ids`), and save the outcome as a checkpoint. A second attempt starts
 //!    from that. Mark the files that are left out, as a sweep would.
 //! 6. Move the old catalog aside, and write the new one under a path of its own, its head last.
-//!    Nodes refuse a catalog without a head too.
+//!    Nodes refuse a catalog without a head too. It reads the lease between finding either and changing it.
 //! 7. Give each segment of ids its second copy, if that is lost. A leader would, but may not last.
 //!
 //! So it can be killed at any step and run again. It deletes no data file: those that it leaves out
@@ -36,6 +36,7 @@ mod valid_ids;
 
 use std::{collections::HashSet, ops::Range, sync::Arc, time::Duration};
 
+use async_trait::async_trait;
 use futures::TryStreamExt;
 use stratum_dedup::{Cutoff, Ids, Manifest, Pack};
 use stratum_model::{Nanos, Version};
@@ -56,7 +57,7 @@ pub use self::{
 use crate::{
     backup::restore::{Restorer, restore},
     election,
-    env::Bucket,
+    env::{Bucket, Permit},
     error::{CatalogError, Result},
     image::Image,
     leader::{CommitCopy, Context, CopyName, Leadership, UNKNOWN_PATH},
@@ -195,8 +196,11 @@ pub(crate) async fn recover_in(
         let left_out: Markers = left_out.cloned().collect();
         left_out.write(bucket, markers, &state).await?;
         let mut recovery = rebuilt.recovery;
-        recovery.set_aside = bucket.replace_metadata_db(version, &*leadership).await?;
+        let no_successor = NoSuccessor(&leadership);
+        recovery.set_aside = bucket.replace_metadata_db(version, &no_successor).await?;
         let metadata_db = bucket.open_metadata_db(now, leadership.clone()).await?;
+        // It has opened the newest generation. That is its own, unless there is a successor by now.
+        no_successor.wait().await?;
         let image = image_of(&state, history, segments, ids);
         image.write(&*metadata_db).await?;
         metadata_db.close().await;
@@ -211,6 +215,20 @@ pub(crate) async fn recover_in(
         Ok(recovery)
     };
     election::exclusively(context, election::elector(context), work).await
+}
+
+/// Reads the lease each time. A machine that was frozen with its clocks still takes its lease for valid, and would
+/// take the catalog that it finds on waking for the one to move aside, or for its own.
+struct NoSuccessor<'a>(&'a Leadership);
+
+#[async_trait]
+impl Permit for NoSuccessor<'_> {
+    async fn wait(&self) -> Result<()> {
+        match self.0.has_no_successor().await {
+            true => Ok(()),
+            false => Err(CatalogError::unavailable("this command no longer leads")),
+        }
+    }
 }
 
 /// Returns it, and the bucket's time. No catalog has a million versions in a second, so none that was

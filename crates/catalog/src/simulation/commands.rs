@@ -59,11 +59,19 @@ fn for_each_write<F: Future<Output = ()> + Send + 'static>(
     writes_min: usize,
     story: fn(Arc<Universe>, (usize, Fate)) -> F,
 ) {
+    for_each_write_with_seed(0, writes_min, story);
+}
+
+fn for_each_write_with_seed<F: Future<Output = ()> + Send + 'static>(
+    seed: u64,
+    writes_min: usize,
+    story: fn(Arc<Universe>, (usize, Fate)) -> F,
+) {
     let held = [false, true].map(|is_frozen| Fate::Held { is_frozen });
     for fate in [Fate::Killed, Fate::Failed].into_iter().chain(held) {
         let is_caught = |write: &usize| {
-            let run = simulate(0, |universe| story(universe, (*write, fate)));
-            assert_eq!(run.failure, None, "write {write} was {fate:?}");
+            let run = simulate(seed, |universe| story(universe, (*write, fate)));
+            assert_eq!(run.failure, None, "seed {seed}: write {write} was {fate:?}");
             run.seen.contains(&CAUGHT)
         };
         let writes = (0..).take_while(is_caught).count();
@@ -340,14 +348,18 @@ fn no_write_of_a_recovery_harms_the_store_that_goes_on_meanwhile() {
 
 #[test]
 fn no_write_of_a_restore_harms_the_store_that_goes_on_meanwhile() {
-    for_each_write(20, |universe, trap| async move {
+    let story = |universe: Arc<Universe>, trap| async move {
         let source = new_store(universe.clone()).await;
         let (target, expected) = (elsewhere(&source), work(&source, 1).await);
         back_up(&source, &target).await.unwrap();
         stop(&source).await;
         let command = caught_recovery(&target, &universe, trap).await;
         check_recovery(&target, command, expected).await;
-    });
+    };
+    // Only with some does a frozen command write before its next look at the lease.
+    for seed in [0, 6, 7, 16, 20, 23, 25, 28] {
+        for_each_write_with_seed(seed, 20, story);
+    }
 }
 
 fn play<F: Future<Output = ()> + Send + 'static>(story: fn(Cluster) -> F) {
