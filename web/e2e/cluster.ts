@@ -1,10 +1,10 @@
 // Two real nodes on the lab's stand-in for S3. Records go to one, and the browser talks to the other.
 
-import { spawn, type ChildProcess } from "node:child_process";
+import { execFile, spawn, type ChildProcess } from "node:child_process";
 import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
-import { stripVTControlCharacters } from "node:util";
+import { promisify, stripVTControlCharacters } from "node:util";
 
 export const BINARIES =
   process.env.STRATUM_BINARIES ?? fileURLToPath(new URL("../../target/release/", import.meta.url));
@@ -12,6 +12,7 @@ const ANY_PORT = "127.0.0.1:0";
 
 export class Cluster {
   protected readonly children: ChildProcess[] = [];
+  private variables: Record<string, string> = {};
   ingestUrl = "";
   pageUrl = "";
 
@@ -19,11 +20,11 @@ export class Cluster {
 
   async start() {
     const banner = await this.run("stratum-lab", ["s3", "--fast", "--listen", ANY_PORT], {}, /AWS_REGION=.*\n/);
-    const variables = Object.fromEntries(
+    this.variables = Object.fromEntries(
       [...banner.matchAll(/export (\w+)=(.*)/g)].map(([, name, value]) => [name, value]),
     );
-    this.ingestUrl = await this.node(variables);
-    this.pageUrl = await this.node(variables);
+    this.ingestUrl = await this.node("s3://page/test");
+    this.pageUrl = await this.node("s3://page/test");
   }
 
   async stop() {
@@ -51,10 +52,17 @@ export class Cluster {
     if (!response.ok) throw new Error(`${path}: ${await response.text()}`);
   }
 
-  private async node(variables: Record<string, string>): Promise<string> {
-    const flags = ["--store", "s3://page/test", "--memory", "2GiB", "--cache-size", "256MiB"];
+  /** Backs the store up, and gives the URL of a node that has restored that. */
+  async restore(): Promise<string> {
+    const flags = ["backup", "--store", "s3://page/test", "--to", "s3://page/restored"];
+    await promisify(execFile)(`${BINARIES}stratum`, flags, { env: this.variables });
+    return this.node("s3://page/restored");
+  }
+
+  private async node(store: string): Promise<string> {
+    const flags = ["--store", store, "--memory", "2GiB", "--cache-size", "256MiB"];
     const ports = ["--http", ANY_PORT, "--grpc", ANY_PORT, "--peer", ANY_PORT];
-    const log = await this.run("stratum", ["serve", ...flags, ...ports, ...this.flags], variables, /http=\S+ /);
+    const log = await this.run("stratum", ["serve", ...flags, ...ports, ...this.flags], this.variables, /http=\S+ /);
     const url = `http://${/http=(\S+)/.exec(log)![1]}`;
     while (!(await fetch(`${url}/ready`)).ok) await sleep(100);
     return url;

@@ -66,7 +66,7 @@ export class IdentityProvider {
         context.redirect(await provider.interactionResult(context.req, context.res, { login, consent }));
       }
     });
-    this.server.on("request", provider.callback());
+    this.server.removeAllListeners("request").on("request", provider.callback());
   }
 
   /** The token with other claims, signed anew. */

@@ -241,3 +241,16 @@ test("`stratum login` serves the other commands, and an administrator learns who
   await page.waitForURL(/fingerprints/);
   await results(page).filter({ hasText: "user:developer@example.com" }).waitFor();
 });
+
+test("a restore ends the sessions from before it, whose sign-outs the backup may lack", async () => {
+  const { value: before } = (await sessionOf(await signIn("operator")))!;
+  const restored = await cluster.restore();
+  const statusThere = async (token: string) =>
+    (await fetch(`${restored}/api/v1/me`, { headers: { cookie: `stratum_session=${token}` } })).status;
+  await expect.poll(() => statusThere(before)).toBe(401);
+  expect(await statusWith(before)).toBe(200);
+
+  provider.serve([cluster.pageUrl, restored], { operator: ["sre"] });
+  const { value: after } = (await sessionOf(await enterName(await open(`${restored}/auth/login`), "operator")))!;
+  expect(await statusThere(after)).toBe(200);
+});

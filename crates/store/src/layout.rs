@@ -69,6 +69,10 @@ macro_rules! folders {
     };
 }
 
+/// A restore writes this path, followed by its second, to end all earlier sessions. It reads as a sign-out that
+/// expires in 2100.
+pub const RESTORE_MARK: &str = "cluster/sign-outs/4102444800-";
+
 folders! {
     Data "data" Holds::Records,
     Tombstones "tombstones" Holds::Records,

@@ -64,7 +64,7 @@ pub use crate::{
     cache::CacheConfig,
     doctor::{Finding, Verdict},
     error::{Result, StoreError, without_echo},
-    layout::{Holds, Side, StoreFolder},
+    layout::{Holds, RESTORE_MARK, Side, StoreFolder},
     meaning::Meaning,
     reads::{Reads, Standing},
     tier::{Tier, TierRead},

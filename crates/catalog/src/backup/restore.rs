@@ -2,7 +2,8 @@
 //!
 //! 1. If a later run was cut off, skip to its version. Its files, even those that are yet to land, then
 //!    cannot make the catalog look old. They may be the last copies of their records, and stay as [`Leftovers`].
-//! 2. Delete what else the image does not list, raise the manifest's format, and unpack the `side_objects`.
+//! 2. Delete what else the image does not list, raise the manifest's format, unpack the `side_objects`, and end
+//!    all sessions.
 //! 3. Write the checkpoint and the commit's copy that a recovery would need.
 //! 4. Write the metadata DB, its head last.
 //! 5. Delete `backup/`.
@@ -13,8 +14,8 @@
 use std::sync::Arc;
 
 use stratum_dedup::IdExport;
-use stratum_model::{Kind, Nanos, ObjectName, Version};
-use stratum_store::StoreFolder;
+use stratum_model::{Kind, Nanos, ObjectName, SECOND, Version};
+use stratum_store::{RESTORE_MARK, StoreFolder};
 
 use super::{
     contents::{Contents, delete_files},
@@ -112,6 +113,9 @@ pub async fn restore(
             manifest.raise_format(bucket, image.head.level).await?;
         }
         SideObjects::of(&image.side_objects).unpack(bucket).await?;
+        // The backup lacks the sign-outs since its last run.
+        let mark = format!("{RESTORE_MARK}{}", now / SECOND);
+        bucket.write(&mark, "restored".into()).await?;
         write_evidence(bucket, &image, context, now).await?;
         image.write(&*metadata_db).await?;
         tracing::warn!(

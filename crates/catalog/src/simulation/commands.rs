@@ -164,7 +164,8 @@ fn view(store: &Cluster) -> View {
     let side_objects = control.iter().filter_map(|(path, bytes)| {
         let key = match StoreFolder::of_path(path)?.holds() {
             Holds::Side(Side::Revisions) => path.rsplit_once('/')?.0,
-            Holds::Side(_) => path,
+            // A restore adds that on purpose.
+            Holds::Side(_) if !path.starts_with(stratum_store::RESTORE_MARK) => path,
             _ => return None,
         };
         Some((key.to_owned(), bytes.clone()))

@@ -61,6 +61,9 @@ pub struct SignOn {
 #[derive(Serialize, Deserialize)]
 pub struct Session {
     id: u64,
+    /// The store's last restore when it began.
+    #[serde(default)]
+    restore: u64,
     /// With only the groups that the file of keys listed then, since a cookie is small.
     #[serde(flatten)]
     pub person: Person,
@@ -108,7 +111,7 @@ impl SignOn {
 
     pub(super) async fn session(&self, token: &[u8]) -> Result<Session, Failure> {
         let (session, _) = self.unseal(token)?;
-        match self.opened()?.1.has(session.id).await? {
+        match self.opened()?.1.has(session.id, session.restore).await? {
             true => Err(has_ended()),
             false => Ok(session),
         }

@@ -1,5 +1,8 @@
 //! Sessions that were ended before they expire. Each is an object, `cluster/sign-outs/EXPIRY-ID`.
 //!
+//! A restored backup lacks the latest of those, so a restore ends all sessions. Each names the last restore that was
+//! known when it began, so no node's clock has a say.
+//!
 //! If the bucket does not answer, the last list stands: an outage must not lock engineers out. So a node
 //! keeps listing them from its start, whether or not anyone asks. A request waits only if the list is old.
 
@@ -12,7 +15,7 @@ use futures::{
 use object_store::{ObjectStoreExt, path::Path};
 use parking_lot::Mutex;
 use stratum_saved::Library;
-use stratum_store::StoreFolder;
+use stratum_store::{RESTORE_MARK, StoreFolder};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::seal::{self, Seconds};
@@ -30,8 +33,15 @@ const CLOCK_SLACK: Seconds = 86_400;
 pub struct SignOuts {
     library: Arc<Library>,
     /// `None` until the first listing.
-    ended: Mutex<Option<HashSet<u64>>>,
+    ended: Mutex<Option<Ended>>,
     last_listing: Mutex<Option<Listing>>,
+}
+
+#[derive(Default)]
+struct Ended {
+    ids: HashSet<u64>,
+    /// The number in the newest [`RESTORE_MARK`], or 0.
+    restore: u64,
 }
 
 #[derive(Clone)]
@@ -70,11 +80,22 @@ impl SignOuts {
         self.ended
             .lock()
             .iter_mut()
-            .for_each(|ended| ended.extend([id]));
+            .for_each(|ended| ended.ids.extend([id]));
         Ok(())
     }
 
-    pub async fn has(self: &Arc<Self>, id: u64) -> Result<bool, Failure> {
+    /// Whether the session has ended that began after this `restore`.
+    pub async fn has(self: &Arc<Self>, id: u64, restore: u64) -> Result<bool, Failure> {
+        self.read(|it| it.ids.contains(&id) || restore < it.restore)
+            .await
+    }
+
+    /// For a session that begins now.
+    pub async fn last_restore(self: &Arc<Self>) -> Result<u64, Failure> {
+        self.read(|it| it.restore).await
+    }
+
+    async fn read<T>(self: &Arc<Self>, read: impl FnOnce(&Ended) -> T) -> Result<T, Failure> {
         let listing = self.recent_listing();
         if self.ended.lock().is_none() {
             listing.done.await;
@@ -84,7 +105,7 @@ impl SignOuts {
                 .ok();
         }
         let unknown = || Failure::unavailable("this node cannot reach its store to check sessions");
-        (self.ended.lock().as_ref().map(|it| it.contains(&id))).ok_or_else(unknown)
+        self.ended.lock().as_ref().map(read).ok_or_else(unknown)
     }
 
     fn recent_listing(self: &Arc<Self>) -> Listing {
@@ -119,11 +140,15 @@ impl SignOuts {
         let mut ended = self.ended.lock();
         let ended = ended.get_or_insert_default();
         for (id, expires, path) in listed {
-            if expires.saturating_add(CLOCK_SLACK) > seal::now() {
-                ended.insert(id);
+            if path.as_ref().starts_with(RESTORE_MARK) {
+                ended.restore = ended.restore.max(id);
                 continue;
             }
-            ended.remove(&id);
+            if expires.saturating_add(CLOCK_SLACK) > seal::now() {
+                ended.ids.insert(id);
+                continue;
+            }
+            ended.ids.remove(&id);
             let library = self.library.clone();
             tokio::spawn(
                 async move { timeout(BUCKET_TIMEOUT, library.objects().delete(&path)).await },
@@ -149,7 +174,7 @@ mod tests {
         sleep(AGE_MAX).await;
         bucket.fail_under(Some((FOLDER, Fault::Error)));
         assert_eq!(
-            (idle.has(7).await, idle.has(8).await),
+            (idle.has(7, 0).await, idle.has(8, 0).await),
             (Ok(true), Ok(false))
         );
     }
@@ -159,15 +184,18 @@ mod tests {
         let library = Arc::new(Library::new(stratum_store::Store::in_memory().raw()));
         let [own, busy] = [(); 2].map(|()| SignOuts::new(library.clone()));
         assert_eq!(
-            (own.has(7).await, busy.has(7).await),
+            (own.has(7, 0).await, busy.has(7, 0).await),
             (Ok(false), Ok(false))
         );
         own.add(7, seal::now()).await.unwrap();
         let new = SignOuts::new(library.clone());
-        assert_eq!((own.has(7).await, new.has(7).await), (Ok(true), Ok(true)));
+        assert_eq!(
+            (own.has(7, 0).await, new.has(7, 0).await),
+            (Ok(true), Ok(true))
+        );
         tokio::time::advance(AGE_MAX).await;
         assert_eq!(
-            (busy.has(7).await, busy.has(8).await),
+            (busy.has(7, 0).await, busy.has(8, 0).await),
             (Ok(true), Ok(false))
         );
     }
