@@ -118,7 +118,9 @@ async fn a_cut_retry_is_known_on_a_busy_cluster() {
     ];
     let export = Export::protobuf(Signal::Logs, million_empty_logs.concat());
     for _ in 0..12 {
-        bed.store(&export).await;
+        let ack = bed.cluster.fleet("ingest").send(&export).await.unwrap();
+        assert_eq!(ack.rejected, 0);
+        assert!(ack.reason.contains("after the first 200000"), "{ack:?}");
     }
     // For the ingester to hear of the load from the leader.
     tokio::time::sleep(std::time::Duration::from_secs(2)).await;
