@@ -114,17 +114,29 @@ struct Pass<'a, 'v> {
     spent_times: AHashSet<(u64, i64, usize)>,
 }
 
-/// What the ids that lie over one row say of it.
-#[derive(Clone, Copy, Default)]
+/// What the ids that lie over one row say of it. Most rows of a large request have no receipt, and take no room for one.
+#[derive(Clone, Default)]
 struct Entry<'a> {
     /// The parts that begin with it.
     parts: &'a [&'a Part],
     /// The receipt of a request or a block that stands for it.
-    cover: Option<(Receipt, Fate)>,
+    cover: Option<Box<(Receipt, Fate)>>,
     /// The receipt that tells how it is stored, if it is left out.
-    copy: Option<Receipt>,
+    copy: Option<Box<Receipt>>,
     /// For a log that is stamped on arrival, the stored tie that counts the most copies of it.
-    tie: Option<(Receipt, Fate)>,
+    tie: Option<Box<(Receipt, Fate)>>,
+}
+
+const _: () = assert!(size_of::<Entry>() <= 40);
+
+impl Entry<'_> {
+    fn cover(&self) -> Option<(Receipt, Fate)> {
+        self.cover.as_deref().copied()
+    }
+
+    fn copy(&self) -> Option<Receipt> {
+        self.copy.as_deref().copied()
+    }
 }
 
 impl<'a> Pass<'a, '_> {
@@ -140,7 +152,7 @@ impl<'a> Pass<'a, '_> {
         if let Some(receipt) = self.whole {
             let fate = request.fate_of_match(0..entries.len());
             for (entry, row) in std::iter::zip(&mut entries, &request.rows) {
-                entry.cover = receipt.covers(row).then_some((receipt, fate));
+                entry.cover = receipt.covers(row).then(|| Box::new((receipt, fate)));
             }
         }
         let blocks = Vec::from_iter(request.block_ranges());
@@ -159,7 +171,7 @@ impl<'a> Pass<'a, '_> {
                     request,
                     (at, self.fates[at]),
                     entry.parts,
-                    entry.copy,
+                    entry.copy(),
                     keeps_arrivals,
                 );
             }
@@ -187,8 +199,8 @@ impl<'a> Pass<'a, '_> {
             {
                 // One stored copy may lie under the ids of several blocks.
                 let stands = !self.is_shared[at] || is_first && request.is_arrival(at);
-                if stands && entries[at].cover.is_none_or(|it| it.1 < cover.1) {
-                    entries[at].cover = Some(cover);
+                if stands && entries[at].cover().is_none_or(|it| it.1 < cover.1) {
+                    entries[at].cover = Some(Box::new(cover));
                 }
             }
         }
@@ -214,7 +226,7 @@ impl<'a> Pass<'a, '_> {
         let stored = names.clone().filter_map(|it| self.view.get(it.kind, it.id));
         let mut receipts = Vec::from_iter(stored.map(|it| it.1));
         let has_receipt = names.clone().any(|it| it.kind.has_receipts());
-        if let Some((shared, _)) = entry.cover.filter(|_| receipts.is_empty())
+        if let Some((shared, _)) = entry.cover().filter(|_| receipts.is_empty())
             && !(has_receipt && self.view.would_have_name(request, at, self.is_shared[at]))
         {
             receipts.push(has_receipt.then(|| shared.of_any_row()));
@@ -234,7 +246,7 @@ impl<'a> Pass<'a, '_> {
             None => (StoredCopy::Live, None),
         });
         let (copy, receipt) = copies.max_by_key(|it| (it.0, it.1.is_some())).unzip();
-        entry.copy = receipt.flatten();
+        entry.copy = receipt.flatten().map(Box::new);
 
         // A missing row proves the drop of a log with a uid and a time, and its row may be there after all.
         let needs_count = row.is_findable
@@ -256,7 +268,7 @@ impl<'a> Pass<'a, '_> {
                 Fate::Retry
             }
             Some(StoredCopy::Unknown) => Fate::Dropped,
-            Some(StoredCopy::Dropped) => self.store_again(at, entry.copy),
+            Some(StoredCopy::Dropped) => self.store_again(at, entry.copy()),
             None => Fate::Kept,
         }
     }
@@ -278,7 +290,7 @@ impl<'a> Pass<'a, '_> {
                     .map(|_| Fate::of_match(is_certain || self.is_whole_certain)),
                 _ => None,
             });
-            self.fates[at] = (place.max(entries[at].cover.map(|it| it.1))).unwrap_or(Fate::Kept);
+            self.fates[at] = (place.max(entries[at].cover().map(|it| it.1))).unwrap_or(Fate::Kept);
             strongest = strongest.max(self.fates[at]);
             open.extend((self.fates[at] == Fate::Kept).then_some(at));
         }
@@ -335,20 +347,21 @@ impl<'a> Pass<'a, '_> {
             is_new || place_stands && !is_tie
         };
         let own = own.sorted_by_key(|it| it.2).collect_vec();
-        entry.tie = (own.iter().map(|it| (it.0, it.1))).max_by_key(|it| it.0.notes.equal_rows);
+        let tie = (own.iter().map(|it| (it.0, it.1))).max_by_key(|it| it.0.notes.equal_rows);
+        entry.tie = tie.map(Box::new);
         let own = own.into_iter().find(&mut is_unspent);
         let shared = entry
-            .cover
+            .cover()
             .map(|(receipt, fate)| (receipt.of_any_row(), fate));
         let Some((receipt, fate)) = own.map(|it| (it.0, it.1)).or(shared) else {
             return Fate::Kept;
         };
-        entry.copy = Some(receipt);
+        entry.copy = Some(Box::new(receipt));
         match self.view.copy(request, at, receipt) {
             StoredCopy::Live => fate,
             // A piece that knows it by another tie would not hear that it is stored again.
             StoredCopy::Dropped if !entry.parts.iter().any(|it| it.is_tie()) => {
-                self.store_again(at, entry.copy)
+                self.store_again(at, entry.copy())
             }
             StoredCopy::Dropped | StoredCopy::Unknown => Fate::Dropped,
         }
@@ -368,9 +381,11 @@ impl<'a> Pass<'a, '_> {
             let count = left_out.entry(request.record_hashes[at]).or_default();
             if let Some((receipt, fate)) = entries[at]
                 .tie
+                .as_deref()
+                .copied()
                 .filter(|it| *count < it.0.notes.equal_rows as usize)
             {
-                (*count, entries[at].copy) = (*count + 1, Some(receipt));
+                (*count, entries[at].copy) = (*count + 1, Some(Box::new(receipt)));
                 self.fates[at] = match self.view.copy(request, at, receipt) {
                     StoredCopy::Live => fate,
                     StoredCopy::Dropped | StoredCopy::Unknown => Fate::Dropped,

@@ -117,15 +117,21 @@ impl Pass<'_, '_> {
         })
     }
 
-    /// The records of the known pairs that some `logs` lie in.
+    /// The records of the known pairs that some `logs` lie in. Each lies in up to four, and is not repeated for those.
     fn paired(&self, logs: &[usize], pairs: &Pairs) -> Vec<Row> {
         let (request, mut records, mut first) = (self.request, Vec::new(), None);
+        let mut recent = [None; 3];
         for (&at, side) in itertools::iproduct!(logs, Side::BOTH) {
             for other in self.known_neighbours(at, side, pairs) {
                 for (hash, row) in [
                     (request.record_hashes[at], request.rows[at]),
                     (other.hash, other.record),
                 ] {
+                    // The first two show whether it is one record repeated.
+                    if records.len() >= 2 && recent.contains(&Some(hash)) {
+                        continue;
+                    }
+                    recent = [recent[1], recent[2], Some(hash)];
                     let equals_previous = hash == *first.get_or_insert(hash);
                     records.push(Row {
                         equals_previous,
