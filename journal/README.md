@@ -180,6 +180,7 @@ These eight, in order, explain why Stratum has its shape.
 | [thresholds.md](thresholds.md), [changed-tests-since-0.2.md](changed-tests-since-0.2.md), [testing-since-0.2.md](testing-since-0.2.md) | reaching the code for large data in small tests; a second reading of changed tests; what was run against the fixes |
 | [lasting-pairs.md](lasting-pairs.md), [backups-and-late-writes.md](backups-and-late-writes.md) | two redesigns that testing forced: an id window that changes no outcome; whole backups, and harmless late writes |
 | [sessions-after-a-restore.md](sessions-after-a-restore.md) | why a restore ends all sessions, and how without any node's clock |
+| [testing-one-rule.md](testing-one-rule.md) | senders that know which events are new, against the one rule for retries and release 0.3; a second reading of its tests |
 | [memory-runs.md](memory-runs.md) | crowds, large queries and poisoned stores against the bounds on memory |
 | [lab-runs.md](lab-runs.md) | the checker's runs after those fixes, and why some failed |
 | [contradictions.md](contradictions.md) | where the documents disagreed, and which sentence won |
