@@ -169,6 +169,7 @@ impl Message {
         self.content.settle_time(time);
         self.content.settle_level(self.level);
         Record {
+            is_rest: false,
             time,
             body: self
                 .content

@@ -276,6 +276,7 @@ impl<T> Parser<T> {
             time: None,
             body: content.take_message().unwrap_or(text),
             content,
+            is_rest: verdict != Verdict::Begins,
             tag,
         };
         match self.stack_traces.is_open() {

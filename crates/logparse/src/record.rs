@@ -12,5 +12,7 @@ pub struct Record<T> {
     /// The whole line with any stack trace after it, or the message of a JSON object.
     pub body: String,
     pub content: Content,
+    /// It is the rest of a stack trace whose start was too long, or [was ended](crate::Parser::end_log) early.
+    pub is_rest: bool,
     pub tag: T,
 }

@@ -236,7 +236,8 @@ impl Load {
             (sender.blocking_send(Break((outcome, encoder.unread_times())))).ok();
         });
 
-        let (mut in_flight, mut end, retries) = (JoinSet::new(), None, Retries::new());
+        let mut in_flight = JoinSet::<Result<Totals>>::new();
+        let (mut end, retries) = (None, Retries::new());
         let send = |request: Request| {
             let (client, retries) = (self.setup.client.clone(), retries.clone());
             let records = request.records();
@@ -246,11 +247,13 @@ impl Load {
                 retries.retry(|| export.send(&client)).await
             }
         };
+        let mut waiting = None;
         while end.is_none() || !in_flight.is_empty() {
+            let has_room = waiting.is_none() && in_flight.len() < REQUESTS_IN_FLIGHT_MAX;
             tokio::select! {
-                next = requests.recv(), if end.is_none() && in_flight.len() < REQUESTS_IN_FLIGHT_MAX => {
+                next = requests.recv(), if end.is_none() && has_room => {
                     match next.expect("the reader says when it has ended") {
-                        Continue(request) => drop(in_flight.spawn(send(request))),
+                        Continue(request) => waiting = Some(request),
                         Break(ended) => end = Some(ended),
                     }
                 }
@@ -258,6 +261,10 @@ impl Load {
                     let sent = sent.expect("sending does not panic");
                     self.totals.add(sent.inspect_err(|_| progress.finish_and_clear())?);
                 }
+            }
+            let may_go = |it: &mut Request| in_flight.is_empty() || !it.begins_with_rest();
+            if let Some(request) = waiting.take_if(may_go) {
+                in_flight.spawn(send(request));
             }
         }
         progress.finish_and_clear();

@@ -248,6 +248,12 @@ impl Request {
         self.records.len() as u64
     }
 
+    /// Whether its first log is the rest of a stack trace. It is then [sent](Boundaries) only once the requests before
+    /// it are answered.
+    pub fn begins_with_rest(&self) -> bool {
+        self.records.first().is_some_and(|it| it.is_rest)
+    }
+
     /// Of the records that have one, in their order.
     pub fn times(&self) -> impl Iterator<Item = Nanos> {
         self.records.iter().filter_map(|it| it.time)

@@ -7,6 +7,9 @@
 //!
 //! Invariant: a boundary is saved before the log that ends at it is sent. It is needed only until the next log is
 //! stored too.
+//!
+//! Invariant: the rest of a stack trace is never stored before its start. A reader that lacks the boundary would find
+//! the whole trace stored, and leave the start out.
 
 use std::{collections::BTreeSet, io};
 

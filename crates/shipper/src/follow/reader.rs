@@ -47,6 +47,8 @@ pub struct Reader {
 pub struct Batch {
     pub request: Vec<u8>,
     pub records: u64,
+    /// Some file's part [begins with the rest](crate::request::Request::begins_with_rest) of a stack trace.
+    pub has_rest: bool,
 }
 
 impl Batch {
@@ -218,6 +220,7 @@ impl Reader {
             return;
         }
         let request = self.encoder.take_request(sequel);
+        batch.has_rest |= request.begins_with_rest();
         let (records, request) = (request.records(), request.encode());
         batch.request.extend(request);
         batch.records += records;

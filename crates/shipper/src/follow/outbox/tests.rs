@@ -12,7 +12,7 @@ fn fill(outbox: &mut Outbox) -> usize {
         outbox.send(
             Batch {
                 request,
-                records: 0,
+                ..Batch::default()
             },
             Vec::new(),
         );

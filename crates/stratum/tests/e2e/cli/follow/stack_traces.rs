@@ -2,7 +2,15 @@
 
 use std::time::Duration;
 
-use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rand::{
+    Rng, SeedableRng,
+    distr::{Alphanumeric, SampleString},
+    rngs::SmallRng,
+};
+use tokio::{
+    io::{AsyncReadExt, copy},
+    net::{TcpListener, TcpStream},
+};
 
 use super::*;
 
@@ -104,6 +112,138 @@ async fn no_history_of_growth_loads_and_kills_loses_or_doubles_a_line() {
         assert_eq!(sorted_lines(&stored), sorted_lines(&logs), "seed {seed}");
     };
     futures::future::join_all((0..12).map(history)).await;
+}
+
+/// The address of a link to the node on which each connection stalls after 8 KiB.
+async fn link_for_small_requests(shell: &Shell) -> String {
+    let node = shell.bed.client(0).url().replace("http://", "");
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let mut far = TcpStream::connect(&node).await.unwrap();
+            tokio::spawn(async move {
+                let ((from_near, mut to_near), (mut from_far, mut to_far)) =
+                    (near.split(), far.split());
+                let mut from_near = from_near.take(8 << 10);
+                tokio::join!(
+                    copy(&mut from_near, &mut to_far),
+                    copy(&mut from_far, &mut to_near)
+                )
+            });
+        }
+    });
+    address
+}
+
+/// Each file's start is in a request that never arrives, and the rest of its last stack trace in one that would.
+#[tokio::test]
+async fn a_run_that_is_killed_and_loses_its_state_loses_no_start_of_a_stack_trace() {
+    let (shell, mut dice) = (Shell::new().await, SmallRng::seed_from_u64(0));
+    let url = link_for_small_requests(&shell).await;
+    let pause = || tokio::time::sleep(Duration::from_secs(4));
+    let (now, noise) = (
+        chrono::Utc::now(),
+        Alphanumeric.sample_string(&mut dice, 1 << 16),
+    );
+    // Its fractions make the text unique, so that its lines keep their uids without the state.
+    let text = |logs: i64| {
+        let time =
+            |it: i64| (now - chrono::TimeDelta::microseconds(1237 * it)).format("%FT%T%.6fZ");
+        let before = (1..logs)
+            .rev()
+            .map(|it| format!("{} INFO {it}\n", time(it)));
+        String::from_iter(before) + &format!("{} ERROR {noise}\n\tat a()\n", time(0))
+    };
+    // The second fills a request.
+    let files = [("followed.log", text(20)), ("loaded.log", text(20_000))];
+    files
+        .iter()
+        .for_each(|(file, text)| shell.append(file, text));
+    let load = || {
+        shell
+            .command(BINARY, &["ingest", "loaded.log", "--url", &url])
+            .spawn()
+            .unwrap()
+    };
+
+    let (mut follower, mut loader) = (
+        shell.follow(&["followed.log", "--url", &url], "said"),
+        load(),
+    );
+    pause().await;
+    loader.kill().await.unwrap();
+    files
+        .iter()
+        .for_each(|(file, _)| shell.append(file, "\tat b()\n"));
+    loader = load();
+    pause().await;
+    follower.kill().await.unwrap();
+    loader.kill().await.unwrap();
+
+    fs::remove_dir_all(shell.path(".local")).unwrap();
+    shell.load(&["followed.log", "loaded.log"]).await;
+    let sql =
+        "SELECT service, count(*) FROM logs WHERE body LIKE '%at a()%at b()' GROUP BY 1 ORDER BY 1";
+    assert_eq!(
+        shell.bed.rows(sql).await,
+        json!([["followed", 1], ["loaded", 1]])
+    );
+}
+
+#[tokio::test]
+async fn the_rest_of_a_stack_trace_follows_once_its_start_is_answered() {
+    let mut rig = Rig::following("up\n").await;
+    rig.shell.bed.cluster.nodes[0].pause();
+    for line in ["failed\n", "\tat a()\n", "\tat b()\n"] {
+        rig.append("app.log", line);
+        tokio::time::sleep(Duration::from_secs(2)).await;
+    }
+    rig.shell.bed.cluster.nodes[0].resume();
+    let stored = async || sorted_lines(&rig.shell.bodies("service = 'app'").await);
+    eventually("all are stored", stored, |it| {
+        *it == ["\tat a()", "\tat b()", "failed", "up"]
+    })
+    .await;
+    rig.terminate().await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a line is stored twice")]
+async fn known_issue_without_the_state_the_start_of_a_divided_stack_trace_is_stored_again() {
+    let shell = Shell::new().await;
+    let start = format!("{} ERROR failed", chrono::Utc::now().format("%FT%T%.6fZ"));
+    shell.append("app.log", format!("{start}\n"));
+    shell.load(&["app.log"]).await;
+    fs::remove_dir_all(shell.path(".local")).unwrap();
+    shell.append("app.log", "\tat a()\n");
+    shell.load(&["app.log"]).await;
+    let mut lines = sorted_lines(&shell.bodies("true").await);
+    let stored = lines.len();
+    lines.dedup();
+    assert_eq!(lines, ["\tat a()", &start]);
+    assert_eq!(stored, 2, "a line is stored twice");
+}
+
+/// The second follower counts the trace's length from where it begins to read, and so divides it elsewhere.
+#[tokio::test]
+#[should_panic(expected = "a line is stored twice")]
+async fn known_issue_a_restart_within_a_stack_trace_of_over_256_kib_stores_lines_again() {
+    let frames = Vec::from_iter((0..6000).map(|it| format!("\tat {it}{}()", "x".repeat(400))));
+    let mut rig = Rig::of(&["app.log"]).await;
+    for (part, all) in frames.chunks(3000).zip([3000, 6000]) {
+        rig.append("app.log", &text_of(part));
+        rig.start();
+        let stored = async || sorted_lines(&rig.shell.bodies("true").await).len();
+        eventually("all are stored", stored, |it| *it >= all).await;
+        rig.terminate().await;
+    }
+    rig.shell.load(&["app.log"]).await;
+    let mut lines = sorted_lines(&rig.shell.bodies("true").await);
+    let stored = lines.len();
+    lines.dedup();
+    assert!(lines == sorted_lines(&frames));
+    assert_eq!(stored, frames.len(), "a line is stored twice");
 }
 
 /// A release that made a log of each line left no boundaries in the state, and may have stopped at any line.
