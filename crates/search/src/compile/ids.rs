@@ -36,8 +36,7 @@ pub(super) fn other_spellings(term: &Term) -> Vec<String> {
         return Vec::new();
     };
     let short = digits.trim_start_matches('0');
-    let width = if short.len() > 16 { 32 } else { 16 };
-    let mut all = vec![short.to_owned(), format!("{short:0>width$}")];
+    let mut all = Vec::from([0, 16, 32].map(|width| format!("{short:0>width$}")));
     all.dedup();
     all.retain(|it| short.len() >= DIGITS_MIN && *it != term.value);
     all

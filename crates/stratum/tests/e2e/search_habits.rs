@@ -127,6 +127,18 @@ async fn an_id_is_found_in_each_usual_spelling() {
 }
 
 #[tokio::test]
+async fn each_spelling_of_a_64_bit_id_finds_the_logs_that_mention_any() {
+    let (bed, time, id) = (Bed::single().await, now() - MINUTE, 0x0a3ce929d0e0e473_u64);
+    let spellings = [0, 16, 32].map(|width| format!("{id:0width$x}"));
+    let mentions = spellings.iter().map(|it| log(time, &format!("saw {it}")));
+    bed.store(&logs_of("app", mentions)).await;
+    let traceparent = format!("00-{id:032x}-00f067aa0ba902b7-01");
+    for query in spellings.iter().chain([&traceparent]) {
+        assert_eq!(count(&bed, "logs", query).await, 3, "{query}");
+    }
+}
+
+#[tokio::test]
 async fn a_star_beside_quotes_is_a_wildcard_and_one_within_them_misleads_nobody() {
     let (bed, time) = (Bed::single().await, now() - MINUTE);
     let names = ["GET /health/live", "GET /healthz", "SELECT *", "SELECT 1"];
