@@ -83,6 +83,26 @@ test("of a rule that both have changed, the second is told what theirs replaces,
   });
 });
 
+test("the second half of a double click does not overrule a conflict", async () => {
+  await cluster.save("dashboards/Twice", { panels: [panel("a")] });
+  await cluster.save("alerts/Twice", RULE);
+  const [board, rule] = [await retitle("Twice", 0, "Mine"), await open("/alerts?name=Twice")];
+  await rule.getByLabel("Above").fill("7");
+  await cluster.save("dashboards/Twice", { panels: [panel("Theirs", "a")] });
+  await cluster.save("alerts/Twice", { ...RULE, above: 8 });
+  for (const page of [board, rule]) {
+    await press(page, "Save");
+    await page.getByText("You both changed").waitFor();
+    await page.getByRole("button", { name: "Save", exact: true }).hover();
+    await page.mouse.down({ clickCount: 2 });
+    await page.mouse.up({ clickCount: 2 });
+    expect(await page.getByText("You both changed").count()).toBe(1);
+  }
+  expect([await titles("Twice"), (await stored("alerts/Twice")).above]).toEqual([["Theirs"], 8]);
+  await saveBoard(board);
+  expect(await titles("Twice")).toEqual(["Mine"]);
+});
+
 test("a zoom is saved for everyone only if that is asked for", async () => {
   await cluster.save("dashboards/Zoomed", { from: "now-6h", panels: [panel("a")] });
   const zoom = { from: "2027-01-01T10:00:00Z", to: "2027-01-01T10:05:00Z" };

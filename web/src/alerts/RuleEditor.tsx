@@ -6,7 +6,7 @@ import { pause } from "../api/request";
 import * as api from "../api/saved";
 import { FilterChips } from "../records/FilterChips";
 import { onlyServices } from "../records/filters";
-import type { Editing } from "../saved/drafts";
+import { ignoreSecondClick, type Editing } from "../saved/drafts";
 import { exploreRoute } from "../saved/queries";
 import { duration, lengthMs } from "../time/format";
 import { Choice } from "../ui/Choice";
@@ -121,7 +121,7 @@ export function RuleEditor({ editing, draft, isNew, badge, children }: Props) {
               </button>
             </>
           )}
-          <button className="primary" disabled={editing.isPending}>
+          <button className="primary" disabled={editing.isPending} onClickCapture={ignoreSecondClick}>
             {editing.saveLabel}
           </button>
         </div>

@@ -6,7 +6,7 @@ import type * as api from "../api/saved";
 import { ALL } from "../api/saved";
 import { RangePicker } from "../overview/RangePicker";
 import { only } from "../records/filters";
-import type { Editing } from "../saved/drafts";
+import { ignoreSecondClick, type Editing } from "../saved/drafts";
 import { dashboardRoute } from "../saved/queries";
 import { lengthMs } from "../time/format";
 import { absolute, isRelative, rangeOf, type Range } from "../time/range";
@@ -112,7 +112,7 @@ export function Board({ item, editing }: { item: api.Item<"dashboards">; editing
           <button disabled={editing.isPending} onClick={editing.cancel}>
             Cancel
           </button>
-          <button className="primary" disabled={editing.isPending} onClick={save}>
+          <button className="primary" disabled={editing.isPending} onClickCapture={ignoreSecondClick} onClick={save}>
             {editing.saveLabel}
           </button>
         </div>

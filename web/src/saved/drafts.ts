@@ -57,6 +57,13 @@ function rebased<T>(held?: Held<T>, stored?: T): Held<T> | undefined {
 export const useFollowed = <K extends api.Kind>(kind: K, id?: string) =>
   useSaved(kind, drafts.use()[`${kind}/${id ?? ""}`] ? undefined : POLL_MS);
 
+/** For a button that saves. Its first click may bring a conflict, which a double click would overrule unread. */
+export function ignoreSecondClick(event: Pick<UIEvent, "detail" | "preventDefault" | "stopPropagation">) {
+  if (event.detail < 2) return;
+  event.preventDefault();
+  event.stopPropagation();
+}
+
 export type Editing<K extends api.Kind> = ReturnType<typeof useEditing<K>>;
 
 /** `id` tells the draft from the others of its kind. */
