@@ -39,6 +39,13 @@ A follower's last line of text now waits one more poll, and a warning or an erro
 
 The first version never sent the last line of a file that is allocated ahead. Such a file is looked into at every poll, which gave its reader something to read, so it never counted as idle. A reader now goes on only if the file has grown.
 
+## The rest waits for its start
+
+Eight requests are on their way at once, so a trace's rest could be stored while its start was not. A run without the state then found the whole trace stored, and lost the start.
+
+Now a request that begins with the rest of a trace is sent only once those before it are answered. A reader with any boundaries, or none, can then only double.
+To give the rest a uid of its own would also have ended the loss, but each boundary would be needed for ever. To wait at every boundary would have slowed each file of text that grows slowly.
+
 ## Release 0.3
 
 A known file without boundaries was last seen by 0.3, and the lines that it may have sent stay separate. For a load those are the recorded lines. A follower sends further than it records, so there they are all that the file has when it is next seen.
@@ -48,7 +55,9 @@ The same number says from where `[]` is an empty array, since that too changes w
 
 ## What is not exact
 
-- Without its state, a load of a file that has grown from within a trace stores that trace's first lines again. If an interrupted load had stored a trace's end and not its start, that start is then left out.
+- Without its state, a load of a file that has grown from within a trace stores that trace's first lines again.
+- Lines that are sent one by one, by 0.3 or in a file that it last saw, keep no order between requests. If such a run is interrupted with a trace's end stored and not its start, and the state is lost before the next run, that start is left out. This follows from the code, and was not reproduced.
+- A follower that restarts within a trace of over 256 KiB divides it elsewhere, and stores some lines again.
 - Two processes that read one file while a trace is being written can each store its first lines. So can a copy of a file that ends within a trace which was stored whole.
 - A request to `/api/v1/lines` with an empty array among others, which is first sent at level 2 and retried at level 3, has its later objects stored again. They were one line of text, and are now parts with names of their own.
 

@@ -1,0 +1,42 @@
+# Testing the redesigns of the shipper, searches, alerts and the web UI
+
+An independent test of the changes since release 0.3, by a reader who wrote none of them. It took about half an hour on a busy machine, with real nodes, small loads, and 0.3 to compare with.
+
+## What broke
+
+| what | since | outcome |
+|---|---|---|
+| The start of a stack trace was lost if its rest was stored first, the run was killed, and `--state-dir` was lost. A link that stalls large requests showed it, for a load and for a follower | new | Fixed: [the rest waits for its start](stack-traces.md#the-rest-waits-for-its-start) |
+| A follower that restarts within a stack trace of over 256 KiB stores some of its lines again. It counts the length from the 512 lines that it parses again, and so divides the trace elsewhere | new | Open, in [KN107](bugs/KN107-the-first-lines-of-a-stack-trace.md) |
+| A double click on Save overruled a conflict. The first click fetched the other person's change, and the second replaced it before the warning could be read | new | Fixed, for dashboards and rules |
+| A 64-bit trace id, without its zeros or in a `traceparent`, missed logs that mention it with 32 digits: it found 68 of 92 | 0.3 found fewer | Fixed |
+| A purge of a bare number of 13 digits or more also takes logs that have it with leading zeros, since it may be a trace's id. `4111111111111` took `order 0004111111111111` | new | Open. The dry run shows them, and the fix above adds the spelling with 32 digits |
+| `no_history_of_logrotate_and_kills_loses_a_line` failed once, beside seven other tests: history 15, with `renamecopy` and times in whole seconds, doubled 400 lines. It has no stack trace | unknown | Open, and unexplained. To find a rate it was run eight more times on each release, with 75 other histories of `renamecopy`. None failed |
+
+## What held
+
+| area | what was tried |
+|---|---|
+| The follower | 15 histories of stack traces, with kills and a frozen node: rotation by renaming, by an inner counter and by `copytruncate`, CRI's partial lines, and a start on 0.3. No line was lost or doubled. Of three more with traces over 256 KiB, two doubled lines, and none lost one |
+| Searches | 71 filters on numbers, ids, braces and spans without an end. Rows, the histogram, `stats` and the shown predicate agreed, in a cluster mixed with 0.3, after compaction, and on new nodes alone. That store stayed at level 2 |
+| Refusals | Of 17 odd rules, five were refused as LogQL or TraceQL, among them `{id=5}` and `cmd=~"a"`. In quotes `{id=5}` is saved, and as a search it finds the rows that have it |
+| Pages | Files were deleted, and put back after the first partial page. Every later page was marked, and no row came twice |
+| Counts against DuckDB | 2,618 answers, from fresh rows to damaged files. The script needed two mends, since it knew neither a `step_ms` of null nor that the node reads a level from a body, as 0.3 does too. Then 23 differed, all in `bucket(duration)` above 7,000 s, where its own list of bounds ends |
+| Alerts | Five rules went from 0.3 to this release, back, and forth again, with late records before and after an edit. `judged_from` survived. Templates were filled once, even for a service named `{{ $value }}`. Repeats of an end did not end the group's next alert in Alertmanager. While 0.3 owned a rule, it paged for a window that an edit had closed |
+| Large records | 14 shapes, each sent to two nodes, among them emoji, bytes, a key of 2 MiB, 60,000 attributes and 50,000 events. A uid of 2 MiB is rejected. Two logs of one nanosecond that differ only after the cut become equal, and their resend is doubled, as that of any two equal logs is |
+| The web UI | Three edits of a dashboard with twin panels, a deletion during an edit, a rule's hidden fields, Services with spans without an end, and the purge dialog |
+| The outside scripts | VA1 to VA13, and VA15, hold. VA14 is not fixed, and was not run |
+
+Not tried: limited keys, alerts during an outage of the bucket or beside a purge, two live owners of a rule, and the real Collector.
+
+## The changed tests, read a second time
+
+| tests | verdict |
+|---|---|
+| The follower's restarts and sweep | As strict, for what [the follower now promises](following-by-patterns.md). The neighbour's file is back, and the eight old schemes allow no more doubles than before |
+| Searches and SQL | As strict, or stricter. The longer timeouts change no assertion. The tests of stated readings assert exact answers. `nested_draws.slt` and `mixed_padding.slt` no longer record the right answer |
+| The web UI | As strict, or stricter |
+| Alerts' edits and purges | Weaker by design, and exact about the new rule. But `a_share_or_a_difference_that_has_lost_records_fires_and_says_so` no longer says which groups fire |
+| The alerts' simulation | **Weaker.** An earlier start may stand in for a later one, which is sound, since Alertmanager shows only one. But just one rule still has its query edited under partitions, pauses and faults of the bucket, and the model of edits has none of those |
+| The model of edits | It was loosened twice after it failed. The manual's limits state what a kill loses, and not that two owners may both be first |
+| `a_rule_fires_for_the_sick_service_alone_and_resolves_while_nodes_die` | **Not as strict.** After it failed it was given a wait, which avoids its case. If a kill loses the receipt of an alert's start, and the alert ends as that is sent again, Alertmanager resolves it six minutes late. In 0.3 it was one minute. That is open |
