@@ -6,7 +6,7 @@ An independent test of [the rule](../docs/deduplication.md#the-rule), of links a
 
 Two real nodes ran on a local stand-in for S3. Seeded senders knew which of their events were new, and each had its own services. A sender had nanoseconds, milliseconds, several logs to a nanosecond, no clock, uids, or a mixture. Some looped two lines, used a key, or had a replica with the same resource.
 They retried unchanged, regrouped, cut, shuffled, joined with their own blocks, or with new logs at the end, and two in five raced their tries. After each phase, the stored rows were compared with the events and the replies.
-The same seeds were played to release 0.3 and compared sender by sender, since many doubles are stated limits. There were about 1,600 senders, 50,000 requests and 600,000 records.
+The same seeds were played to release 0.3 and compared sender by sender, since many doubles are stated limits. There were about 1,600 senders, 50,000 requests and 600,000 records. Most runs, the recoveries among them, used a build from before names were kept in rows. Lost ids, limited keys, rules and the upgrade were run again after that.
 
 | between the tries | outcome |
 |---|---|
@@ -37,13 +37,14 @@ My oracle was wrong twice. It took logs that a rule of two seconds had just expi
 
 ## The sweep
 
-Two tenants had one card number in 29 places of logs and spans, in current, replaced and deleted searches, and in a finished alert. `anywhere` took all of one tenant's records but the two with it in a schema URL, and touched nothing of the other's.
+Two tenants had one card number in 30 places of logs and spans, in current, replaced and deleted searches, and in a finished alert. `anywhere` took all of one tenant's records but the two with it in a schema URL, and touched nothing of the other's.
 Afterwards the number was only in those two rows and in the current search, which `still_quoted` listed. It was in no log line, audit event or object's name.
 A key without `read` got no names and no sample. A limited key, a key without `purge` and a request for another tenant each got a 403, from the sweep's own route too. `allow_vague` let no empty term through.
 
 ## The outside scripts
 
 Of the 41 on retries and removal, 39 held and none broke, on a build from before these fixes. KN22's needs release 0.1. ID11's could not show its control, which was the regression above, and it holds now.
+After the id window, that retry of 800,000 logs is sought twice. On the busy machine its first try got a 503 after 20 s, and the next a 200 with no double. Release 0.3 read no rows for it, since its pairs lasted.
 
 ## A second reading of the changed tests
 
@@ -61,4 +62,4 @@ Of the 41 on retries and removal, 39 held and none broke, on a build from before
 
 ## Not tried
 
-Load, gRPC, a real Collector, adoption of uploads after a kill at a chosen moment, and requests near the limit of ids. The end-to-end tests and the catalog's simulation were not run after the three fixes: the unit tests of `dedup` and `ingest` were, and these runs in part.
+Load, gRPC, a real Collector, adoption of uploads after a kill at a chosen moment, and requests near the limit of ids. The end-to-end tests, the catalog's simulation and clippy were not run after the three fixes: the unit tests of `dedup` and `ingest` were, and these runs in part.
