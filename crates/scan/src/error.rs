@@ -220,8 +220,9 @@ fn of_a_regex(failure: &str) -> Option<RegexError> {
         .or_else(|| failure.split_once("regex parse error:\n"))
         .or_else(|| failure.split_once("Regular expression did not compile: "))?;
     let reason = told.lines().find_map(|it| it.strip_prefix("error: "));
-    let unplaced = || RegexError::Invalid(reason.unwrap_or("it does not compile").to_owned());
-    Some(mistake_in(told.lines().next()?).unwrap_or_else(unplaced))
+    let first_line = told.lines().next()?;
+    let unplaced = || RegexError::Invalid(format!("{:.200}", reason.unwrap_or(first_line)));
+    Some(mistake_in(first_line).unwrap_or_else(unplaced))
 }
 
 /// With its place. `None` if the pattern's syntax is right.
