@@ -155,6 +155,7 @@ These eight, in order, explain why Stratum has its shape.
 |---|---|
 | [safe-defaults.md](safe-defaults.md) | revoked and late keys, a folder's modes, and the slow-query log |
 | [sign-on.md](sign-on.md), [node-keys.md](node-keys.md), [audit-trail.md](audit-trail.md) | one place for limits to services; a node proves that it can write the bucket; a trail that keeps no value |
+| [sessions-after-a-restore.md](sessions-after-a-restore.md) | why a restore ends all sessions, and how without any node's clock |
 | [purge-sweeps.md](purge-sweeps.md), [card-masking.md](card-masking.md) | what a purge erases beside records, and what it reports; a check digit in regular expressions |
 | [purges.md](purges.md), [retention-rules.md](retention-rules.md), [usage.md](usage.md) | a tombstone for each row; classes that expire without a rewrite; exact counts times sampled sizes |
 
@@ -179,7 +180,6 @@ These eight, in order, explain why Stratum has its shape.
 | [bugs/](bugs/README.md), [cost-of-fixes.md](cost-of-fixes.md), [outside-checks.md](outside-checks.md) | one file for each bug, with the fixed ones in [a folder of their own](bugs/fixed/); what the fixes cost; the runs against the promises |
 | [thresholds.md](thresholds.md), [changed-tests-since-0.2.md](changed-tests-since-0.2.md), [testing-since-0.2.md](testing-since-0.2.md) | reaching the code for large data in small tests; a second reading of changed tests; what was run against the fixes |
 | [lasting-pairs.md](lasting-pairs.md), [backups-and-late-writes.md](backups-and-late-writes.md) | two redesigns that testing forced: an id window that changes no outcome; whole backups, and harmless late writes |
-| [sessions-after-a-restore.md](sessions-after-a-restore.md) | why a restore ends all sessions, and how without any node's clock |
 | [testing-one-rule.md](testing-one-rule.md) | senders that know which events are new, against the one rule for retries and release 0.3; a second reading of its tests |
 | [memory-runs.md](memory-runs.md) | crowds, large queries and poisoned stores against the bounds on memory |
 | [lab-runs.md](lab-runs.md) | the checker's runs after those fixes, and why some failed |

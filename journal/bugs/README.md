@@ -14,15 +14,22 @@ Found on release 0.3, or while its bugs were fixed. VA are of kinds that people 
 
 | | bug | state |
 |---|---|---|
-| [KN103](KN103-a-frozen-restore-harms-the-store.md) | A frozen restore can leave the catalog unusable | open |
+| [KN103](KN103-a-frozen-restore-harms-the-store.md) | A frozen restore can leave the catalog unusable | fixed |
 | [KN104](KN104-a-purged-log-returns-under-its-key.md) | A purged log returns in a cut retry under its own key | open |
 | [KN105](KN105-a-purged-line-returns.md) | A purged line returns by syslog or `/api/v1/lines` | fixed; for syslog it is a stated limit |
-| [KN106](KN106-a-restore-revives-sessions.md) | A restore revives sessions that were signed out | open |
-| [KN107](KN107-the-first-lines-of-a-stack-trace.md) | The first lines of one stack trace can be doubled or left out | open |
+| [KN106](fixed/KN106-a-restore-revives-sessions.md) | A restore revives sessions that were signed out | fixed |
+| [KN107](KN107-the-first-lines-of-a-stack-trace.md) | The first lines of one stack trace can be doubled or left out | partly fixed; the rest is open; caused by a fix |
 | [KN108](KN108-a-left-out-document-is-created.md) | A bulk document that is left out has a successful item | open |
 | [KN109](fixed/KN109-a-certain-retry-counts-as-rejected.md) | A certain retry was counted as rejected | fixed; caused by a fix |
 | [KN110](KN110-writes-wait-for-lost-ids.md) | Writes without a time wait while lost ids are restored | open |
 | [KN111](KN111-a-node-passed-its-memory.md) | A node reached 9.3 GB of its 8 GiB | open |
+| [KN122](../testing-redesigns.md#what-broke) | A purge of a long number also takes it padded with zeros | open; caused by a fix |
+| [KN123](../testing-one-rule.md#what-broke) | Once ids are lost, a reordered retry doubles the timed logs of a mixed block | open; caused by a fix |
+| [KN124](../testing-one-rule.md#what-broke) | In a rolling upgrade, a retry beside a large record doubles logs | open; caused by a fix |
+| [KN125](../testing-redesigns.md#what-broke) | The follower once doubled 400 lines under `renamecopy` | open |
+| [KN126](../testing-redesigns.md#the-changed-tests-read-a-second-time) | After a kill, Alertmanager can resolve an alert six minutes late | open; caused by a fix |
+| [N](../testing-redesigns.md#what-broke) | A double click on Save overrules a conflict | fixed; caused by a fix |
+| [N](../testing-redesigns.md#what-broke) | A 64-bit trace id misses logs that mention it with 32 digits | fixed |
 | [VA1](../web-ui-in-an-incident.md) | Services hides a total outage among child spans | fixed; spans of one kind are counted together, and marked |
 | [VA2](../trace-ids-of-logs.md) | A trace's page misses logs that have its id under another name | fixed |
 | [VA3](../spans-without-an-end.md) | One span without an end makes the mean minus 208 days | fixed |
