@@ -23,7 +23,7 @@ Found on release 0.3, or while its bugs were fixed. VA are of kinds that people 
 | [KN109](fixed/KN109-a-certain-retry-counts-as-rejected.md) | A certain retry was counted as rejected | fixed; caused by a fix |
 | [KN110](KN110-writes-wait-for-lost-ids.md) | Writes without a time wait while lost ids are restored | open |
 | [KN111](KN111-a-node-passed-its-memory.md) | A node reached 9.3 GB of its 8 GiB | open |
-| [KN122](../testing-redesigns.md#what-broke) | A purge of a long number also takes it padded with zeros | open; caused by a fix |
+| [KN122](../testing-redesigns.md#what-broke) | A purge of a long number also takes it padded with zeros | fixed; caused by a fix |
 | [KN123](../testing-one-rule.md#what-broke) | Once ids are lost, a reordered retry doubles the timed logs of a mixed block | open; caused by a fix |
 | [KN124](../testing-one-rule.md#what-broke) | In a rolling upgrade, a retry beside a large record doubles logs | open; caused by a fix |
 | [KN125](../testing-redesigns.md#what-broke) | The follower once doubled 400 lines under `renamecopy` | open |

@@ -30,9 +30,11 @@ pub(super) fn possible_trace(term: &Term) -> Option<TraceId> {
     TraceId::from_hex(&format!("{:0>32}", trace_digits(term)?))
 }
 
-/// The ways in which a log may mention that trace, other than the term's own.
+/// The ways in which a log may mention that trace, other than the term's own. A decimal number has none:
+/// with more zeros it is another order's or account's, which a purge must spare.
 pub(super) fn other_spellings(term: &Term) -> Vec<String> {
-    let Some(digits) = trace_digits(term) else {
+    let is_decimal = |digits: &str| digits.bytes().all(|it| it.is_ascii_digit());
+    let Some(digits) = trace_digits(term).filter(|it| !is_decimal(it)) else {
         return Vec::new();
     };
     let short = digits.trim_start_matches('0');

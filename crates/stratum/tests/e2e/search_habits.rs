@@ -127,6 +127,17 @@ async fn an_id_is_found_in_each_usual_spelling() {
 }
 
 #[tokio::test]
+async fn a_long_decimal_number_does_not_find_itself_with_other_zeros() {
+    let (bed, time) = (Bed::single().await, now() - MINUTE);
+    let numbers = ["4111111111111", "0004111111111111"];
+    let orders = numbers.map(|it| log(time, &format!("order {it}")));
+    bed.store(&logs_of("app", orders)).await;
+    for number in numbers {
+        assert_eq!(count(&bed, "logs", number).await, 1, "{number}");
+    }
+}
+
+#[tokio::test]
 async fn each_spelling_of_a_64_bit_id_finds_the_logs_that_mention_any() {
     let (bed, time, id) = (Bed::single().await, now() - MINUTE, 0x0a3ce929d0e0e473_u64);
     let spellings = [0, 16, 32].map(|width| format!("{id:0width$x}"));
