@@ -11,16 +11,19 @@ use stratum_dedup::{
     Selection, Sought,
 };
 use stratum_model::{
-    Entry, Extent, Kind, Lineage, ObjectName, Part, Signal, SnapshotNumber, Tenant, TimeRange,
-    TimeRanges, Version,
+    Entry, Extent, Kind, Lineage, Nanos, ObjectName, Part, Signal, SnapshotNumber, Tenant,
+    TimeRange, TimeRanges, Version,
 };
 use tokio::time::{Instant, sleep};
 
 use super::{bucket::SimulatedBucket, row::Row, senders::Senders, universe::Universe};
 use crate::{
     CarriedFile, Catalog, CatalogError, Clock, CommitOutcome, Result, Revision, RowRange, Snapshot,
-    SwapOutcome, Upload,
+    SwapOutcome, Upload, env::within,
 };
+
+/// As a real ingester's. The catalog itself waits for a leader without end.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A decoded request.
 type Request = (Identity, Vec<Row>);
@@ -171,9 +174,14 @@ impl Worker {
                                 .iter()
                                 .filter(|it| known.stored[it.kind].contains(it.id));
                             let has_id = |row| parts.clone().any(|it| it.rows.contains(&row));
+                            // Rows give the count of any cut retry, but are the evidence only where ids are gone.
+                            let is_late = |row: u32| {
+                                request.1[row as usize].time < gone_before(known.horizon)
+                            };
                             let mut rows = (0..).zip(kept.iter().flatten());
                             by_batch.is_none()
-                                && rows.any(|(row, is_kept)| !is_kept && !has_id(row))
+                                && rows
+                                    .any(|(row, is_kept)| !is_kept && !has_id(row) && is_late(row))
                         };
                     if izip!(requests, &selection.kept_rows, by_batch).any(is_known_by_rows) {
                         self.universe.note("retry known only by rows");
@@ -217,13 +225,13 @@ impl Worker {
             .map(|it| it.depth.newest_version(horizon))
             .max()
             .flatten();
-        let gone_before = horizon.expired.before.max(horizon.lost.before);
         let note = |event| {
-            self.universe
-                .note(match probes.iter().all(|it| it.time >= gone_before) {
+            self.universe.note(
+                match probes.iter().all(|it| it.time >= gone_before(horizon)) {
                     true => "count of a cut retry",
                     false => event,
-                })
+                },
+            )
         };
         let times = probes.iter().map(|it| it.time).collect_vec();
         let (mut fingerprinter, key) = (
@@ -243,7 +251,8 @@ impl Worker {
             stored_by: Some(newest.unwrap_or_default()),
         };
         let mut equal = EqualRows::of(&sought);
-        let files = self.catalog.files_overlapping(range, history).await?;
+        let files = self.catalog.files_overlapping(range, history);
+        let files = within(SEARCH_TIMEOUT, "listing files", files).await?;
         let reads = files
             .iter()
             .map(|it| self.bucket.download(it.object.clone()));
@@ -612,4 +621,9 @@ impl Worker {
 
 fn identities(requests: &[Request]) -> Vec<&Identity> {
     requests.iter().map(|it| &it.0).collect()
+}
+
+/// Ids of earlier times may have expired or been lost.
+fn gone_before(horizon: IdHorizon) -> Nanos {
+    horizon.expired.before.max(horizon.lost.before)
 }
