@@ -171,6 +171,7 @@ These eight, in order, explain why Stratum has its shape.
 | [baseline.md](baseline.md) | the first version, against which gains are measured |
 | [outside-references.md](outside-references.md) | holding summaries to DuckDB, and measuring them on real logs |
 | [build-time.md](build-time.md) | what each step took off a rebuild |
+| [ci-and-crates.md](ci-and-crates.md) | how the tests' stages run side by side, and how `api` was split |
 
 ## Testing, and what it found
 
