@@ -29,8 +29,26 @@ The work must not be repeated by every process for a whole retention. So it ends
 ## What it costs, and what is left
 
 - After a loss, a tenant's writes without a time wait until one footer has been read for each file that is older than the loss, and every row group with a `_name`. They get a 503 if that outlasts their request. Other writes do not wait. In a large store of such records this can take hours, and it has not been measured there. Ingesters that begin at once each do all of it.
-- A loss is known only by its newest version and row. So a second loss that lies within a first one starts no second pass.
 - Rows from before level 3 have no `_name`. That ends with one retention.
+
+## A second loss
+
+A loss is known only by its newest version and row. So a second loss that lay within a first one started no second pass. In the test, a resend took 95 rows to 140, and to 145 at an ingester that had met the first loss, since five purged logs came back too.
+
+| option | |
+|---|---|
+| A registrar notes the version at which it first sees each loss | A lost segment stays listed until it is merged, so each new registrar would see it anew, and start a pass of hours. To prevent that takes new state in the manifest, and a write before the answer |
+| A marker for each lost segment | After the loss of a whole folder, each segment starts a pass when it is first met. And a segment can be lost while the pass runs |
+| **The pass commits every id of its rows, even those that are still stored** | Chosen. Each then has a copy that is newer than the loss. To lose the older copy does no harm, and to lose the newer one is a loss of a higher version |
+
+My first guess was that a loss needed a name, and I had nearly designed the first option when I saw that it need not. Neither of those two was built.
+A stored id is committed again with the next revision of its receipt, which commits already allow. No stored format changes, and registrars know nothing of it.
+
+A recovery keeps the segments that it does not doubt, and names those that it writes by an earlier version than its own. So their loss looked like part of what it had made good. An ingester now counts any loss that a registrar reports as later than the last recovery.
+
+**Cost, computed and not measured.** A pass writes all those ids, and not only the missing ones: about 38 bytes each, until merges drop the older copies. The ids of purges are written again by each ingester that starts after a loss. Both lengthen [the wait](bugs/KN110-writes-wait-for-lost-ids.md).
+
+**Left.** A loss or a recovery under a release that recorded no version for it counts as one of every version. Until the rows of its times expire, a later loss of only such rows' ids starts no pass.
 
 ## The recovery keeps its own count
 

@@ -16,3 +16,5 @@ Its receipt now [shows](fixed/TI3-a-resend-moves-a-shared-receipt.md) that it ha
 
 ## How it ended
 The rows of such records have the column `_name`, and an ingester that meets a loss [commits their ids again](../ids-in-rows.md) before it judges any. Rows from before level 3 still need `stratum recover`.
+
+A second loss of ids no newer than the first went unnoticed, and doubled or brought back such records. That is [fixed too](../ids-in-rows.md#a-second-loss), and `accidents::second_loss` tests it.

@@ -8,6 +8,10 @@
 //!    it ends with the commit of a *marker*, an id for the tenant and the loss, which spares other processes the work.
 //!    A recovery does the same for the ids that it forgets.
 //!
+//! Both also commit the ids that are still stored, each with its next revision. A loss is known only by its newest
+//! version and row, so a later loss of older ids would look like the same one. This way it takes no id that lacks a
+//! newer copy, and the loss of such a copy is one of a higher version.
+//!
 //! Invariant: a record without a time is judged only by a look-up that began after both.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
@@ -15,7 +19,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use stratum_catalog::{Catalog, CommitOutcome, Holder, Level, RowRange};
-use stratum_dedup::{Cutoff, IdHorizon, IdKind, Ids, StoredRowIds};
+use stratum_dedup::{Cutoff, IdHorizon, IdKind, Ids, Item, StoredRowIds};
 use stratum_format::{Column, Fixed, Footer, GroupReader, TombstoneFooter};
 use stratum_model::{Entry, Kind, Nanos, ObjectName, Signal, Tenant, TimeRange, Version};
 use stratum_store::{Reads, Store};
@@ -95,7 +99,7 @@ impl PurgedIds {
             let marker = Arc::new(lost.marker(&tenant));
             let needs_rows = catalog.level() >= Level::IDS_IN_ROWS
                 && !catalog.forgotten_ids().is_ok_and(|it| it.covers(lost))
-                && !missing(&marker, catalog.new_holder().of(&tenant), &catalog)
+                && stored(&marker, catalog.new_holder().of(&tenant), &catalog)
                     .await?
                     .is_empty();
             let rows = RowRange {
@@ -121,7 +125,7 @@ impl PurgedIds {
                     commit_ids_of_rows(&footer, &catalog, &store).await?;
                     objects.insert(footer.object().clone(), lost);
                 }
-                commit_missing(marker, &tenant, &catalog).await?;
+                commit_anew(marker, &tenant, &catalog).await?;
                 objects.retain(|object, _| object.kind == Kind::Tombstones);
             }
             *own.done.lock() = Some((lost, horizon.purged_before, Instant::now()));
@@ -183,7 +187,7 @@ async fn commit_ids_of_rows(
         for mut ids in sets.map_err(|it| refuse(unreadable(file, it)))? {
             // Those records state their times, by which their rows are found.
             ids[IdKind::Record] = Default::default();
-            commit_missing(Arc::new(ids), &file.tenant, catalog).await?;
+            commit_anew(Arc::new(ids), &file.tenant, catalog).await?;
         }
     }
     Ok(())
@@ -206,33 +210,39 @@ async fn commit_ids_of_purge(
         .ids
     {
         let ids = stratum_wire::decode(&read(extent).await?).map_err(WriteError::unavailable)?;
-        commit_missing(Arc::new(ids), &purge.object.tenant, catalog).await?;
+        commit_anew(Arc::new(ids), &purge.object.tenant, catalog).await?;
     }
     Ok(())
 }
 
-async fn missing(ids: &Arc<Ids>, holder: Holder, catalog: &Catalog) -> Result<Ids, WriteError> {
+async fn stored(ids: &Arc<Ids>, holder: Holder, catalog: &Catalog) -> Result<Ids, WriteError> {
     let known = catalog.hold(holder, ids.clone(), ASK_TIMEOUT).await;
-    let stored = known.map_err(WriteError::unavailable)?.stored;
-    Ok(Ids::from_fn(|kind| {
-        let items = ids[kind].iter();
-        items.filter(|it| !stored[kind].contains(it.0)).collect()
-    }))
+    Ok(known.map_err(WriteError::unavailable)?.stored)
 }
 
-async fn commit_missing(
-    ids: Arc<Ids>,
-    tenant: &Tenant,
-    catalog: &Catalog,
-) -> Result<(), WriteError> {
-    let holder = catalog.new_holder().of(tenant);
+/// Afterwards each of the `ids`, which all have receipts, has been committed by someone since this call.
+async fn commit_anew(ids: Arc<Ids>, tenant: &Tenant, catalog: &Catalog) -> Result<(), WriteError> {
+    let (holder, mut at_first) = (catalog.new_holder().of(tenant), None);
     for _ in 0..ATTEMPTS_MAX {
         let name = (catalog.new_object(tenant, Kind::Data)).map_err(WriteError::unavailable)?;
-        let missing = missing(&ids, holder.clone(), catalog).await?;
-        if missing.is_empty() {
+        let stored = stored(&ids, holder.clone(), catalog).await?;
+        let at_first = at_first.get_or_insert_with(|| stored.clone());
+        let due = Ids::from_fn(|kind| {
+            let due = |(id, own): Item| match stored[kind].get(id) {
+                None => Some((id, own)),
+                Some((_, receipt)) if at_first[kind].get(id) == Some((id, receipt)) => {
+                    let mut revised = receipt?;
+                    revised.notes.revision += 1;
+                    Some((id, Some(revised)))
+                }
+                Some(_) => None,
+            };
+            ids[kind].iter().filter_map(due).collect()
+        });
+        if due.is_empty() {
             return Ok(());
         }
-        let outcome = catalog.commit_ids_as(&name, Arc::new(missing)).await;
+        let outcome = catalog.commit_ids_as(&name, Arc::new(due)).await;
         if let CommitOutcome::Committed(_) = outcome.map_err(WriteError::unavailable)? {
             return Ok(());
         }

@@ -100,7 +100,12 @@ impl Catalog {
             within(timeout, "looking up ids", answer),
         );
         let mut known = self.link.send_ids(&tenant, &ids, answer).await?;
-        known.horizon.lost = known.horizon.lost.join(self.forgotten_ids()?);
+        let (lost, mut forgotten) = (known.horizon.lost, self.forgotten_ids()?);
+        // The registrars tell of a loss that came after the recovery, so it must not pass for part of that one.
+        if lost != Cutoff::default() && forgotten != Cutoff::default() {
+            forgotten.version.0 = forgotten.version.0.saturating_add(1);
+        }
+        known.horizon.lost = lost.join(forgotten);
         Ok(known)
     }
 

@@ -19,6 +19,7 @@ mod recovery;
 mod registrars;
 mod resending;
 pub mod salvage;
+mod second_loss;
 
 use std::{cell::Cell, collections::BTreeMap, path::Path, process::Command};
 
