@@ -162,7 +162,7 @@ processors:
           - set(log.cache["name"], log.cache["hash"]) where log.cache["repeats a time"] == nil and (log.cache["least gap"] > 16 * 17000000 or log.cache["widest gap"] - log.cache["least gap"] < 450000)
       # Any other batch has a random name, so that equal events are all kept.
       - shared_cache: true
-        conditions: ['log.attributes["log.record.uid"] == nil']
+        conditions: ['log.attributes["log.record.uid"] == nil or log.attributes["log.record.uid"] == ""']
         statements:
           - set(log.cache["name"], UUID()) where log.cache["name"] == nil
           - set(log.cache["place"], log.cache["place"] + 1)

@@ -8,6 +8,7 @@ use opentelemetry_proto::tonic::collector::logs::v1::{
     ExportLogsPartialSuccess, ExportLogsServiceResponse,
 };
 use prost::Message;
+use stratum_dedup::StoredRowIds;
 use stratum_ingest::{Ack, Additions, Intake, WriteError};
 use stratum_model::{DAY, Log, Origin, Rejection, Signal, Span};
 
@@ -86,7 +87,9 @@ fn decode(
     let mut held_bytes = request.len();
     if options.is_acknowledged {
         let hold = |bytes| intake.hold_buffers(request.len() + bytes);
-        if let Some(cut) = truncation::cut_to_fit(signal, &request, hold)? {
+        if let Some(cut) = truncation::cut_to_fit(signal, &request, hold)?
+            && has_only_named_records_that_fit(signal, &request)?
+        {
             (held_bytes, request) = (cut.capacity(), cut.into());
         }
     }
@@ -130,6 +133,19 @@ fn decode(
     });
     let warnings = [first_mistake, warning, unparsed].into_iter().flatten();
     Ok(warnings.reduce(|first, second| first + "; " + &second))
+}
+
+/// A log without a uid is known by its neighbours, of which a record that is too large is none. To cut that record
+/// would give the log other ids than it has in a try that rejects the record, as all do at release 0.3.
+fn has_only_named_records_that_fit(signal: Signal, request: &[u8]) -> Result<bool, WriteError> {
+    let mut are_named = true;
+    protobuf::decode(signal, request, |decoded| {
+        if let Decoded::Log(_, log) = decoded {
+            are_named &= StoredRowIds::names_itself(log);
+        }
+        Ok(())
+    })?;
+    Ok(are_named)
 }
 
 /// Leaves it its observed time, if the store takes that, and otherwise none.

@@ -83,7 +83,7 @@ fn about(it: &mut Operation, example: Value) {
         )
         .header(
             "Stratum-Acknowledged",
-            "`true` cuts a record that is over 1 MiB, and gives one that is over a day ahead another time, in place of rejecting them.",
+            "`true` cuts a record that is over 1 MiB if every smaller log of the request has a `log.record.uid`, and gives one that is over a day ahead another time, in place of rejecting them.",
         )
         .takes::<Map<String, Value>>(example)
         .gives::<Exported>()

@@ -65,3 +65,20 @@ async fn a_line_and_its_stack_trace_are_one_log_and_are_stored_once() {
         json!([["INFO", "INFO up"], ["ERROR", log]])
     );
 }
+
+/// Only a forwarder's record is cut, so the first try is as at a node that cuts none.
+#[tokio::test]
+async fn a_large_record_is_rejected_where_to_cut_it_would_change_the_ids_of_other_logs() {
+    let node = ready_node().await;
+    let bodies = (1..).zip(["a".into(), "x".repeat(1_100_000), "b".into()]);
+    let records = bodies.map(|(place, body): (Nanos, String)| {
+        json!({ "timeUnixNano": now(&node) + place * 1111, "body": { "stringValue": body } })
+    });
+    let request = otlp(json!([]), records.collect());
+    for headers in [&[JSON][..], &[JSON, ("stratum-acknowledged", "true")]] {
+        let reply = send(&node, "POST /v1/logs", headers, request.clone()).await;
+        assert_eq!(count(&node).await, 2);
+        let said = reply.json()["partialSuccess"]["errorMessage"].to_string();
+        assert!(said.contains("1 over 1 MiB"), "{said}");
+    }
+}

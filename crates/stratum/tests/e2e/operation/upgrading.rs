@@ -21,7 +21,7 @@ use super::samples::{check_answers, manifest, objects_of, read_sample, restore, 
 use crate::{
     bed::{BINARY, Bed, TIMEOUT, eventually, node, status_of},
     real_data,
-    records::{CENSUS, census_of, log, logs_of, now, numbered},
+    records::{CENSUS, attributes, census_of, log, logs_of, now, numbered},
 };
 
 const BATCH_RECORDS: u64 = 50;
@@ -186,6 +186,48 @@ async fn so_can_that_of_a_folder() {
         cluster.add(spec).unwrap();
     }
     upgrade_beside_paused_old_nodes(&mut cluster, &old).await;
+}
+
+/// Release 0.3 rejects the record that this one may cut. Each try goes to the next release or level.
+#[tokio::test]
+async fn a_forwarders_retry_doubles_no_log_beside_a_record_over_1_mib() {
+    let Some(old) = old_binary() else { return };
+    let (mut bed, time, new) = (Bed::stopped([node("all")]), now(), Path::new(BINARY));
+    let export = |service: &str, has_uids: bool| {
+        let bodies = ["a".into(), "x".repeat(1_100_000), "b".into()];
+        let logs = (1..).zip(bodies).map(|(place, body): (u64, String)| {
+            let mut log = log(time + 1111 * place, &body);
+            if has_uids {
+                log.attributes = attributes(&[("log.record.uid", &place.to_string())]);
+            }
+            log
+        });
+        logs_of(service, logs)
+    };
+    let mut exports = Vec::new();
+    let steps = [(&*old, false), (new, false), (&*old, false), (new, true)];
+    for (number, (binary, upgrades)) in steps.into_iter().enumerate() {
+        bed.cluster.nodes[0].binary = binary.into();
+        bed.cluster.start_stopped().await.unwrap();
+        if upgrades {
+            let outcome = async || upgrade(&bed.cluster).await;
+            eventually("it is upgraded", outcome, |it| it.0).await;
+        }
+        exports.extend([false, true].map(|it| export(&format!("{number}-{it}"), it)));
+        for export in &exports {
+            let request = (bed.client(0).post("/v1/logs").body(export.body.clone()))
+                .header("content-type", export.content_type)
+                .header("stratum-acknowledged", "true");
+            let send = async || request.try_clone().unwrap().send().await.unwrap().status();
+            eventually("it is taken", send, |it| it.is_success()).await;
+        }
+        let small = bed.count("logs WHERE body IN ('a', 'b')").await;
+        assert_eq!(small, 2 * exports.len() as u64, "in step {number}");
+        bed.cluster.nodes[0].terminate().await.unwrap();
+    }
+    bed.cluster.start_stopped().await.unwrap();
+    let cut = "logs WHERE service LIKE '%true' AND attributes['stratum.truncated'] IS NOT NULL";
+    assert_eq!(bed.count(cut).await, 4);
 }
 
 #[tokio::test]

@@ -45,6 +45,20 @@ async fn the_smallest_node_takes_the_largest_requests() {
     assert_eq!(count(CUT).await, Some(json!([[2]])));
 }
 
+/// A node cuts no record beside a log without a uid, and takes an empty one for none.
+#[tokio::test]
+async fn a_log_with_an_empty_uid_keeps_out_no_large_record() {
+    let rig = Rig::start().await;
+    let small = LogRecord {
+        attributes: attributes(&[("log.record.uid", "")]),
+        ..log(now(), "small")
+    };
+    let export = logs_of("shop", [small, log(now(), &"x".repeat(1_100_000))]);
+    rig.collector.receiver().send(&export).await.unwrap();
+    let count = async || rig.bed.count("logs").await;
+    assert_eq!(eventually("they arrive", count, |it| *it > 0).await, 2);
+}
+
 #[tokio::test]
 async fn a_cut_record_that_comes_again_is_stored_once_and_only_a_forwarders_is_cut() {
     let (bed, long) = (
