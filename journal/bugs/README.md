@@ -19,13 +19,13 @@ Found on release 0.3, or while its bugs were fixed. VA are of kinds that people 
 | [KN105](KN105-a-purged-line-returns.md) | A purged line returns by syslog or `/api/v1/lines` | fixed; for syslog it is a stated limit |
 | [KN106](fixed/KN106-a-restore-revives-sessions.md) | A restore revives sessions that were signed out | fixed |
 | [KN107](KN107-the-first-lines-of-a-stack-trace.md) | The first lines of one stack trace can be doubled or left out | partly fixed; the rest is open; caused by a fix |
-| [KN108](KN108-a-left-out-document-is-created.md) | A bulk document that is left out has a successful item | open |
+| [KN108](fixed/KN108-a-left-out-document-is-created.md) | A bulk document that is left out has a successful item | fixed |
 | [KN109](fixed/KN109-a-certain-retry-counts-as-rejected.md) | A certain retry was counted as rejected | fixed; caused by a fix |
 | [KN110](KN110-writes-wait-for-lost-ids.md) | Writes without a time wait while lost ids are restored | open |
 | [KN111](KN111-a-node-passed-its-memory.md) | A node reached 9.3 GB of its 8 GiB | open |
 | [KN122](../testing-redesigns.md#what-broke) | A purge of a long number also takes it padded with zeros | fixed; caused by a fix |
 | [KN123](../testing-one-rule.md#what-broke) | Once ids are lost, a reordered retry doubles the timed logs of a mixed block | open; caused by a fix |
-| [KN124](../testing-one-rule.md#what-broke) | In a rolling upgrade, a retry beside a large record doubles logs | open; caused by a fix |
+| [KN124](fixed/KN124-a-cut-record-changes-its-neighbours-ids.md) | In a rolling upgrade, a retry beside a large record doubles logs | fixed; caused by a fix |
 | [KN125](../testing-redesigns.md#what-broke) | The follower once doubled 400 lines under `renamecopy` | open |
 | [KN126](../testing-redesigns.md#the-changed-tests-read-a-second-time) | After a kill, Alertmanager can resolve an alert six minutes late | open; caused by a fix |
 | [N](../testing-redesigns.md#what-broke) | A double click on Save overrules a conflict | fixed; caused by a fix |
@@ -264,7 +264,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN28](N-block-without-identity-is-doubled.md) | A retry without an identity is doubled | proved impossible |
 | [KN29](N-a-retry-to-the-collector-is-doubled.md) | So is one that a program sends twice to the Collector | proved impossible |
 | [KN30](N-a-half-written-line-is-doubled.md) | A line whose unseen writer pauses within it is stored half, and then whole | proved impossible |
-| [KN31](KN31-timeless-ids-have-one-copy.md) | Retries of logs without a time are doubled if ids are lost | fixed at level 3, but for a second loss |
+| [KN31](KN31-timeless-ids-have-one-copy.md) | Retries of logs without a time are doubled if ids are lost | fixed at level 3 |
 | [KN32](KN32-a-recovery-doubles-a-killed-ingesters-upload.md) | A recovery doubles the last upload of an ingester that was killed | partly fixed; the rest is undecidable |
 | [KN33](KN33-keep-all-can-double-records.md) | `recover --keep-all` can double many records, with exit code 3 | undecidable |
 | [KN34](N-an-old-recover-misreads-parsed-rows.md) | Its `recover` forgets the retries of parsed logs | of release 0.1 |

@@ -24,6 +24,7 @@ use std::ops::Range;
 
 use ahash::{AHashMap, AHashSet};
 use itertools::Itertools;
+use stratum_model::Rejection;
 
 use self::view::StoredCopy;
 pub(crate) use self::view::View;
@@ -70,9 +71,16 @@ pub(crate) fn decide(request: &Identity, findings: &Findings, view: &mut View) -
         spent_times: AHashSet::new(),
     };
     pass.groups();
+    let told_before = whole.map_or(0, |it| it.notes.equal_rows);
+    if request.seeks_purged_rows(told_before) {
+        for at in 0..request.rows.len() {
+            if pass.fates[at] == Fate::Retry && pass.is_purged(at) {
+                pass.fates[at] = Fate::Equal;
+            }
+        }
+    }
     let (fates, search) = (pass.fates, pass.search.sorted());
     let count = |fate| fates.iter().filter(|it| **it == fate).count() as u32;
-    let told_before = whole.map_or(0, |it| it.notes.equal_rows);
     let equal_rows = told_before.clamp(count(Fate::Equal), count(Fate::Equal) + count(Fate::Retry));
     view.add_request(request, equal_rows);
     Decision {
@@ -83,6 +91,12 @@ pub(crate) fn decide(request: &Identity, findings: &Findings, view: &mut View) -
 }
 
 impl Identity {
+    /// Whether a retry must find out which rows an earlier try was told of, since its reply may name each. The receipt
+    /// has only their number. Where no doubt leaves a row out, they are those that equal tombstones.
+    pub(crate) fn seeks_purged_rows(&self, told_before: u32) -> bool {
+        self.requires_certainty && told_before > 0
+    }
+
     /// That of some `rows` which were stored together before.
     fn fate_of_match(&self, rows: Range<usize>) -> Fate {
         Fate::of_match(self.is_certain(&self.rows[rows]))
@@ -92,6 +106,15 @@ impl Identity {
 impl Fate {
     fn of_match(is_certain: bool) -> Self {
         if is_certain { Self::Retry } else { Self::Equal }
+    }
+
+    /// What the sender is told of the row, if anything.
+    pub(crate) fn rejection(self) -> Option<Rejection> {
+        match self {
+            Self::Dropped => Some(Rejection::Dropped),
+            Self::Equal => Some(Rejection::EqualIsStored),
+            Self::Kept | Self::Retry => None,
+        }
     }
 }
 

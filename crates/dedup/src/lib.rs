@@ -56,7 +56,7 @@ pub use record_ids::{
     Identity, IdentityBuilder, Part, Shape, Side, TooManyIds,
     line::{named_line, strip_line},
 };
-pub use selection::Selection;
+pub use selection::{RejectedRows, Selection};
 pub use set::{IdSet, Ids, Item};
 pub use shard::Shard;
 pub use stored_as::{RowClass, StoredAs};

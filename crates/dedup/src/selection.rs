@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use stratum_model::Expiry;
+use stratum_model::{Expiry, Rejection};
 
 use crate::{
     Findings, IdKind, IdSet, Identity, Ids, Known, Search, Shape,
@@ -24,7 +24,12 @@ pub struct Selection {
     pub equal_rows: Vec<u32>,
     /// The same for the rows that were stored before, and that a retention rule may have dropped since.
     pub dropped_rows: Vec<u32>,
+    /// Which rows those two count. It may lack some, unless the request [requires certainty](crate::IdentityBuilder::require_certainty).
+    pub rejected_rows: Vec<RejectedRows>,
 }
+
+/// Some rows of one request by their numbers, in order, each with the reason that it is not stored.
+pub type RejectedRows = Arc<[(u32, Rejection)]>;
 
 impl Selection {
     /// For a store that has none of their ids or rows.
@@ -84,7 +89,9 @@ impl Selection {
     fn of_plain_retries(requests: &[(&Identity, &Findings)], known: &Known) -> Option<Self> {
         let equal_rows = requests.iter().map(|(request, _)| {
             let receipt = known.stored[IdKind::Request].get(request.request?)?.1?;
-            let is_settled = request.classes.is_empty() && known.covers(request);
+            let is_settled = request.classes.is_empty()
+                && known.covers(request)
+                && !request.seeks_purged_rows(receipt.notes.equal_rows);
             is_settled.then(|| request.equal_rows_of_retry(receipt.notes.equal_rows))
         });
         Some(Self {
@@ -96,6 +103,7 @@ impl Selection {
                 .map(|it| Some(vec![false; it.0.row_count()])))
             .collect(),
             dropped_rows: vec![0; requests.len()],
+            rejected_rows: vec![Arc::default(); requests.len()],
         })
     }
 
@@ -115,6 +123,7 @@ impl Selection {
             kept_rows,
             equal_rows: vec![0; requests.len()],
             dropped_rows: vec![0; requests.len()],
+            rejected_rows: vec![Arc::default(); requests.len()],
         })
     }
 
@@ -161,6 +170,9 @@ impl Selection {
             dropped_rows: (fates()
                 .map(|fates| fates.filter(|it| **it == Fate::Dropped).count() as u32))
             .collect(),
+            rejected_rows: (fates().map(|fates| (0..).zip(fates)))
+                .map(|rows| (rows.filter_map(|(at, it)| Some((at, it.rejection()?)))).collect())
+                .collect(),
         })
     }
 }

@@ -1,25 +1,27 @@
 //! The promise that a request is stored. These constructors are the only ones.
 
 use stratum_catalog::Committed;
-use stratum_dedup::Selection;
+use stratum_dedup::{RejectedRows, Selection};
 use stratum_model::{Rejection, Rejections};
 
 use crate::{intake::Request, retry_check::Verified};
 
 /// Every record of the request is durable, but for those that [`Ack::rejections`] counts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Ack {
     rejections: Rejections,
     known_rows: u32,
+    rejected_rows: RejectedRows,
 }
 
 /// The rows of a request that were not stored this time.
-#[derive(Clone, Copy)]
+#[derive(Default)]
 pub(crate) struct LeftOut {
     rows: u32,
     /// Of those, the ones that its sender must be told of.
     equal: u32,
     dropped: u32,
+    rejected: RejectedRows,
 }
 
 impl LeftOut {
@@ -30,6 +32,7 @@ impl LeftOut {
             rows: kept.filter(|it| !**it).count() as u32,
             equal: selection.equal_rows[number],
             dropped: selection.dropped_rows[number],
+            rejected: selection.rejected_rows[number].clone(),
         }
     }
 }
@@ -50,27 +53,32 @@ impl Ack {
     /// For a copy of the request that got this, of which at least `equal_rows` are not certain.
     pub(crate) fn for_copy(self, equal_rows: u32) -> Self {
         let told_before = self.rejections.count(Rejection::EqualIsStored);
-        Self::with(
-            self.rejections,
-            self.known_rows,
-            equal_rows.max(told_before),
-        )
+        let equal_rows = equal_rows.max(told_before);
+        Self {
+            rejections: (self.rejections).with(Rejection::EqualIsStored, equal_rows),
+            ..self
+        }
     }
 
     pub(crate) fn for_nothing_to_store(request: &Request) -> Option<Self> {
-        (request.parts.is_empty()).then(|| Self::with(request.rejections, 0, 0))
+        (request.parts.is_empty()).then(|| Self::without(request, LeftOut::default()))
     }
 
     fn without(request: &Request, left_out: LeftOut) -> Self {
-        let rejections = (request.rejections).with(Rejection::Dropped, left_out.dropped);
-        Self::with(rejections, left_out.rows, left_out.equal)
+        Self {
+            rejections: (request.rejections)
+                .with(Rejection::Dropped, left_out.dropped)
+                .with(Rejection::EqualIsStored, left_out.equal),
+            known_rows: left_out.rows,
+            rejected_rows: left_out.rejected,
+        }
     }
 
-    fn with(rejections: Rejections, known_rows: u32, equal_rows: u32) -> Self {
-        Self {
-            rejections: rejections.with(Rejection::EqualIsStored, equal_rows),
-            known_rows,
-        }
+    /// Why a record that the intake accepted was rejected after all, if it was. Those records are numbered from 0.
+    /// This is for a decoder that [keeps what is in doubt](crate::Intake::keep_what_is_in_doubt).
+    pub fn rejection_of(&self, row: u32) -> Option<Rejection> {
+        let place = self.rejected_rows.binary_search_by_key(&row, |it| it.0);
+        Some(self.rejected_rows[place.ok()?].1)
     }
 
     /// How many records were left out because they were stored before.

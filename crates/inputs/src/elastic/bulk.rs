@@ -67,8 +67,11 @@ enum Name {
 /// What became of one action.
 pub struct Item {
     pub action: Action,
-    pub fault: Option<Fault>,
+    pub outcome: Outcome,
 }
+
+/// The document's number among those that the intake has accepted.
+pub type Outcome = Result<u32, Fault>;
 
 #[derive(Clone, Copy)]
 pub enum Fault {
@@ -88,6 +91,9 @@ impl Fault {
         match self {
             Self::ChangesALog => "logs cannot be changed: use index or create".into(),
             Self::IsNoObject => "the document is not a JSON object".into(),
+            Self::Rejected(Rejection::EqualIsStored) => {
+                "the document equals one that was purged: give it an _id if it is new".into()
+            }
             Self::Rejected(rejection) => format!("the document is {}", rejection.reason()),
         }
     }
@@ -112,7 +118,8 @@ pub fn decode(
 ) -> Result<Vec<Item>, WriteError> {
     let (mut writer, mut items) = (Writer::new(intake), Vec::new());
     // A document that comes twice under its `_id` is one, as in Elasticsearch.
-    let mut named: HashMap<[u8; 12], Option<Fault>> = HashMap::new();
+    let mut named: HashMap<[u8; 12], Outcome> = HashMap::new();
+    let mut rows = 0..;
     for entry in entries(body) {
         if items.len() == ITEMS_MAX {
             return Err(WriteError::TooLarge(format!(
@@ -127,17 +134,21 @@ pub fn decode(
             document,
         } = entry?;
         let index = index.as_deref().unwrap_or(default_index);
-        let fault = match (action, id) {
+        let mut store = |writer: &mut Writer, name| -> Result<Outcome, WriteError> {
+            let verdict = store(writer, index, name, document)?;
+            Ok(verdict.map(|()| rows.next().expect("it is endless")))
+        };
+        let outcome = match (action, id) {
             (Action::Update | Action::Delete, _) => {
                 writer.intake().reject(Rejection::Unreadable);
-                Some(Fault::ChangesALog)
+                Err(Fault::ChangesALog)
             }
             (_, Some(id)) => {
                 let hash = names::hash_of_document(index, &id, document);
                 match named.entry(hash) {
                     hash_map::Entry::Occupied(before) => *before.get(),
                     hash_map::Entry::Vacant(new) => {
-                        *new.insert(store(&mut writer, index, Name::Id(id, hash), document)?)
+                        *new.insert(store(&mut writer, Name::Id(id, hash))?)
                     }
                 }
             }
@@ -145,10 +156,10 @@ pub fn decode(
                 let name = names
                     .as_ref()
                     .map_or(Name::None, |it| Name::OfLine(it.of_line(number)));
-                store(&mut writer, index, name, document)?
+                store(&mut writer, name)?
             }
         };
-        items.push(Item { action, fault });
+        items.push(Item { action, outcome });
     }
     Ok(items)
 }
@@ -205,15 +216,15 @@ fn store(
     index: &str,
     name: Name,
     document: &[u8],
-) -> Result<Option<Fault>, WriteError> {
+) -> Result<Result<(), Fault>, WriteError> {
     if json_bytes(document) > RECORD_BYTES_MAX {
         writer.intake().reject(Rejection::TooLarge);
-        return Ok(Some(Fault::Rejected(Rejection::TooLarge)));
+        return Ok(Err(Fault::Rejected(Rejection::TooLarge)));
     }
     let text = String::from_utf8_lossy(document.trim_ascii());
     let Some(message) = read_document(&text) else {
         writer.intake().reject(Rejection::Unreadable);
-        return Ok(Some(Fault::IsNoObject));
+        return Ok(Err(Fault::IsNoObject));
     };
     let time = stated_time(&text);
     let is_collectors = (message.content.attributes.iter()).any(|it| it.0 == "data_stream.dataset");
@@ -246,7 +257,7 @@ fn store(
             ..Log::default()
         }),
     };
-    Ok(writer.push(sent, record)?.err().map(Fault::Rejected))
+    Ok(writer.push(sent, record)?.map_err(Fault::Rejected))
 }
 
 /// A time without a zone is in that of `event.timezone`, as in Elastic's schema, or else in UTC.

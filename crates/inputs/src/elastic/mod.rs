@@ -21,7 +21,7 @@ use stratum_http::{
     openapi::{DescribedRouter, Operation},
 };
 use stratum_ingest::Intake;
-use stratum_model::{Rejection, Signal};
+use stratum_model::Signal;
 
 use self::{refusal::refuse, reply::Reply};
 use super::{
@@ -129,13 +129,8 @@ async fn handle(
     });
     match export::export(&node, principal, Signal::Logs, input, &head, body).await {
         Ok((ack, reply)) => {
-            // These are decided only after the items' replies have been made.
-            let warning = [Rejection::EqualIsStored, Rejection::Dropped]
-                .iter()
-                .any(|&it| ack.rejections().count(it) > 0)
-                .then(|| [("warning", format!("299 Stratum \"{}\"", ack.rejections()))]);
             let json = [(CONTENT_TYPE, "application/json")];
-            (ACK, PRODUCT, json, warning, reply.into_body()).into_response()
+            (ACK, PRODUCT, json, reply.into_body(&ack)).into_response()
         }
         Err(failure) => refuse(failure, &head.headers),
     }

@@ -7,21 +7,22 @@ use std::{convert::Infallible, fmt::Write, ops::Range, sync::Arc};
 use axum::body::Body;
 use bytes::Bytes;
 use serde_json::json;
-use stratum_ingest::{Intake, Reservation, WriteError};
+use stratum_ingest::{Ack, Intake, Reservation, WriteError};
 use stratum_model::Rejection;
 
 use super::bulk::{Fault, Item};
 
 /// So many items are written at once.
 const ITEMS_PER_CHUNK: usize = 5000;
-/// The most that an item's text takes, without a fault and with one.
-const ITEM_BYTES: [usize; 2] = [48, 192];
+/// Of an item's text. Any may have a fault once the request has its ack.
+const ITEM_BYTES_MAX: usize = 192;
 /// A connection may take a chunk while it has the end of the last.
 const CHUNKS_HELD: usize = 2;
 
 pub struct Reply {
     items: Vec<Item>,
-    errors: bool,
+    /// Fluent Bit then resends the whole batch, without end. So it gets `errors` only if that could help.
+    resends_on_errors: bool,
     _memory: Reservation,
 }
 
@@ -38,33 +39,40 @@ impl AsRef<[u8]> for Chunk {
 
 impl Reply {
     /// Fails, before anything is stored, if there is no room for it.
-    ///
-    /// Fluent Bit `resends_on_errors` the whole batch, without end. So it gets `errors` only if that could help.
     pub fn new(
         mut items: Vec<Item>,
         resends_on_errors: bool,
         intake: &mut Intake,
     ) -> Result<Self, WriteError> {
+        items.shrink_to_fit();
+        let chunk_bytes = (items.len().min(ITEMS_PER_CHUNK) + 1) * ITEM_BYTES_MAX;
+        let bytes = size_of_val(&items[..]) + CHUNKS_HELD * chunk_bytes;
+        let _memory = intake.reserve_for_reply(bytes)?;
+        Ok(Self {
+            items,
+            resends_on_errors,
+            _memory,
+        })
+    }
+
+    fn has_errors(&self) -> bool {
         let may_pass = |it| {
             matches!(
                 it,
                 Fault::Rejected(Rejection::TooNew | Rejection::Forbidden)
             )
         };
-        let mut faults = items.iter().filter_map(|it| it.fault);
-        let errors = faults.any(|it| !resends_on_errors || may_pass(it));
-        items.shrink_to_fit();
-        let bytes = size_of_val(&items[..]) + CHUNKS_HELD * chunk_bytes_max(&items);
-        let _memory = intake.reserve_for_reply(bytes)?;
-        Ok(Self {
-            items,
-            errors,
-            _memory,
-        })
+        let mut faults = self.items.iter().filter_map(|it| it.outcome.err());
+        faults.any(|it| !self.resends_on_errors || may_pass(it))
     }
 
-    /// A long one is written as it is sent.
-    pub fn into_body(self) -> Body {
+    /// The `ack` tells which documents a purge or a rule has kept out. A long body is written as it is sent.
+    pub fn into_body(mut self, ack: &Ack) -> Body {
+        for Item { outcome, .. } in &mut self.items {
+            if let Some(rejection) = outcome.ok().and_then(|row| ack.rejection_of(row)) {
+                *outcome = Err(Fault::Rejected(rejection));
+            }
+        }
         let (count, reply) = (self.items.len(), Arc::new(self));
         let chunk_from = move |start| {
             Bytes::from_owner(Chunk {
@@ -80,29 +88,22 @@ impl Reply {
     }
 }
 
-fn has_errors(items: &[Item]) -> bool {
-    items.iter().any(|it| it.fault.is_some())
-}
-
-fn chunk_bytes_max(items: &[Item]) -> usize {
-    (items.len().min(ITEMS_PER_CHUNK) + 1) * ITEM_BYTES[usize::from(has_errors(items))]
-}
-
 /// The part of the reply's text that has those items.
-fn chunk(Reply { items, errors, .. }: &Reply, numbers: Range<usize>) -> String {
-    let mut reply = String::new();
+fn chunk(whole: &Reply, numbers: Range<usize>) -> String {
+    let (items, mut reply) = (&whole.items, String::new());
     if numbers.start == 0 {
+        let errors = whole.has_errors();
         reply = format!(r#"{{"took":0,"errors":{errors},"items":["#);
     }
     let is_last = numbers.end == items.len();
     for (number, item) in numbers.clone().zip(&items[numbers]) {
         let (comma, action) = (if number > 0 { "," } else { "" }, item.action.name());
-        let written = match item.fault {
-            None => write!(
+        let written = match item.outcome {
+            Ok(_) => write!(
                 reply,
                 r#"{comma}{{"{action}":{{"status":201,"result":"created"}}}}"#
             ),
-            Some(fault) => {
+            Err(fault) => {
                 let (status, kind) = match fault {
                     Fault::Rejected(Rejection::Forbidden) => (403, "security_exception"),
                     _ => (400, "illegal_argument_exception"),

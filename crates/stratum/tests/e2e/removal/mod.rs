@@ -1,5 +1,6 @@
 //! Purges, retention rules and usage, through the API and the commands.
 
+mod bulk;
 mod erasure;
 mod model;
 mod purges;

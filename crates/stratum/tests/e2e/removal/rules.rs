@@ -258,7 +258,7 @@ async fn a_log_without_a_time_is_stored_again_once_a_rule_has_dropped_it() {
 }
 
 /// Drops all the logs of that `level` so far, until so many `rows` are left.
-async fn drop_level(bed: &Bed, level: &str, rows: u64) {
+pub(super) async fn drop_level(bed: &Bed, level: &str, rows: u64) {
     let rule = json!({ "query": format!("level:{level}"), "retention": "1s" });
     set(bed, &json!({ "retention": "30d", "rules": [rule] })).await;
     let status = async || call(bed.client(0).get("/api/v1/status")).await.1;
