@@ -21,6 +21,7 @@ mod links;
 mod load;
 mod noise;
 mod parsing;
+mod race;
 mod request;
 mod setup;
 mod source;

@@ -29,7 +29,7 @@ use stratum_cli::say;
 use stratum_logparse::LINE_BYTES_MAX;
 
 use super::{
-    blocks,
+    blocks, race,
     unpack::{self, BUFFER_BYTES},
     writers,
 };
@@ -122,6 +122,7 @@ impl Source {
     }
 
     fn of(file: Arc<File>, path: PathBuf) -> io::Result<Self> {
+        race::point("measure");
         let metadata = metadata_between_writes(&file)?;
         let hides_length = || -> io::Result<bool> {
             Ok(file.read_at(&mut [0], 0)? > 0 && file.metadata()?.len() == 0)
@@ -325,6 +326,7 @@ impl Read for Pass {
         if length == 0 {
             return Ok(0);
         }
+        race::point("read");
         let bytes = read_at(&self.source.file, self.position, length)?;
         self.source.check_unchanged()?;
         buffer[..bytes.len()].copy_from_slice(&bytes);

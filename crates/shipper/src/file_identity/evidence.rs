@@ -30,7 +30,7 @@ use super::{
     names,
     observation::{self, FileObservation, name_of},
 };
-use crate::{source::Source, writers};
+use crate::{race, source::Source, writers};
 
 /// Rotation makes its copy before the original leaves. But a copy may be packed and gone so soon after
 /// that only its archive is found.
@@ -115,7 +115,7 @@ impl Candidate {
         })
     }
 
-    fn has_kept_time_of(&self, known: &KnownFile) -> bool {
+    pub fn has_kept_time_of(&self, known: &KnownFile) -> bool {
         self.seen.has_kept_time_of(&known.seen) && self.contains(known)
     }
 
@@ -143,9 +143,16 @@ impl Candidate {
             && unshared.count() <= 1
     }
 
-    /// A file that `is_watched` by a follower has left only once that has seen it leave.
-    pub fn is_successor_of(&self, known: &KnownFile, is_watched: bool) -> bool {
+    /// A file that `is_watched` by a follower has left only once that has seen it leave. That it left just
+    /// then is the weakest evidence, and does not count if `known` `has_rival`.
+    pub fn is_successor_of(
+        &self,
+        known: &KnownFile,
+        is_watched: bool,
+        has_rival: impl Fn() -> bool,
+    ) -> bool {
         let (new, old) = (&self.seen, &known.seen);
+        let was_seen_to_succeed = || self.was_seen_to_succeed(known) && !has_rival();
         let is_rotated = || names::extends(&new.name, &old.name);
         let has_same_events = if new.has_path_of(old) {
             // Fetched anew. An equal file may be another machine's, so times count only if it has grown.
@@ -158,14 +165,14 @@ impl Candidate {
                 && (is_rotated() || is_renumbered())
                 && self.has_kept_time_of(known))
                 || (is_later() && self.shares_times_with(known) && !self.was_beside(known))
-                || (self.was_seen_to_succeed(known) && is_rotated())
+                || (is_rotated() && was_seen_to_succeed())
         } else {
             // Unless a follower saw the rotation, the log must go on at its path.
             let goes_on = || old.path().exists();
             is_rotated()
                 && ((self.has_kept_time_of(known) && (known.left_at.is_some() || goes_on()))
                     || (self.shares_times_with(known) && goes_on())
-                    || self.was_seen_to_succeed(known))
+                    || was_seen_to_succeed())
                 && self.is_in_archive_folder_of(old)
         };
         has_same_events && has_left(known, is_watched)
@@ -181,7 +188,7 @@ impl Candidate {
     /// `copytruncate`'s copy lacks what was written before the truncation, so it may be the shorter.
     fn was_seen_to_succeed(&self, known: &KnownFile) -> bool {
         let made = self.seen.born_by();
-        let old_name = known.seen.name.trim_end_matches(".tmp");
+        let old_name = names::without_tmp(&known.seen.name);
         known.left_at.is_some_and(|it| made <= it + PACKING)
             && (known.is_emptied || self.source.is_packed() || self.seen.name.starts_with(old_name))
             && self.agrees_with(known)
@@ -205,7 +212,7 @@ impl Candidate {
     /// lines' times were.
     pub fn is_later_copy_of(&self, known: &KnownFile) -> bool {
         (self.seen.born.zip(known.timed_at)).is_some_and(|(born, timed_at)| born > timed_at)
-            && self.seen.name.starts_with(&known.seen.name)
+            && (self.seen.name).starts_with(names::without_tmp(&known.seen.name))
             && self.lies_as_rotation_of(&known.seen)
             && self.shares_times_with(known)
     }
@@ -248,12 +255,14 @@ fn has_left(known: &KnownFile, is_watched: bool) -> bool {
     let old = &known.seen;
     let mut entries = entries_of(&old.folder);
     let is_inode = |(name, entry): &(String, fs::DirEntry)| {
+        race::point("search");
         entry.metadata().is_ok_and(|it| old.is_inode_of(name, &it))
     };
     let Some((_, entry)) = entries.find(is_inode) else {
         return true;
     };
     let path = entry.path();
+    race::point("compare");
     let file = Source::open(&path).and_then(|it| Candidate::of(it, &path, [known].into_iter()));
     file.is_ok_and(|it| !it.contains(known) && it.error.borrow().is_none())
 }

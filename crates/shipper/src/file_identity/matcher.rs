@@ -88,8 +88,10 @@ impl<'a, 's> Matcher<'a, 's> {
         (known.max_by_key(|it| (it.text.whole.bytes, it.seen.written))).cloned()
     }
 
+    /// A follower watches a file from when it is identified.
     fn is_watched(&self, known: &KnownFile) -> bool {
         self.context.watched.contains(&known.id)
+            || (self.context.is_following && self.present.contains(&known.id))
     }
 
     /// Also notes which known files this inode no longer has.
@@ -117,12 +119,30 @@ impl<'a, 's> Matcher<'a, 's> {
     }
 
     pub fn by_succession(&mut self, file: &Candidate) -> Option<Decision> {
-        let known = self.best(file, |it| {
-            file.text.may_overlap(&it.text)
-                && !self.present.contains(&it.id)
-                && file.is_successor_of(it, self.is_watched(it))
-        })?;
+        let known = self.predecessor(file, |it| !self.present.contains(&it.id))?;
         Some(self.keep(file, known, None))
+    }
+
+    /// Among the known files for which `holds`.
+    fn predecessor(
+        &self,
+        file: &Candidate,
+        holds: impl Fn(&KnownFile) -> bool,
+    ) -> Option<KnownFile> {
+        self.best(file, |it| {
+            file.text.may_overlap(&it.text)
+                && holds(it)
+                && file.is_successor_of(it, self.is_watched(it), || self.has_rival(file, it))
+        })
+    }
+
+    /// Whether another known file shows that `file` may only look like the successor of `known`, which left as it
+    /// came: that one has the label and text of `known`, or `file` was made of that one.
+    fn has_rival(&self, file: &Candidate, known: &KnownFile) -> bool {
+        let is_rival = |it: &KnownFile| {
+            (it.label == known.label && it.text == known.text) || file.has_kept_time_of(it)
+        };
+        (self.best(file, |it| it.id != known.id && is_rival(it))).is_some()
     }
 
     pub fn by_any_rule(&mut self, file: &Candidate) -> Decision {
@@ -147,8 +167,7 @@ impl<'a, 's> Matcher<'a, 's> {
             return Decision::Unsettled;
         }
         // Its original may have been found in this very call, and have been deleted since.
-        let predecessor = overlapping(&|it| file.is_successor_of(it, self.is_watched(it)));
-        if let Some(predecessor) = predecessor {
+        if let Some(predecessor) = self.predecessor(file, |_| true) {
             return self.keep(file, predecessor, None);
         }
         let original = overlapping(&|it| {

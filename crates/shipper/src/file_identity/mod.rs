@@ -118,8 +118,7 @@ pub fn identify(
         (written.max(Some(it.seen.written)), it.seen.name.len())
     });
     decide(&mut open, |matcher, file| matcher.by_succession(file));
-    // Rotation and copying add to a name, so an original comes before what is made of it.
-    open.sort_by_key(|(_, it)| it.seen.name.len());
+    open.sort_by_key(|(_, it)| names::originals_first(&it.seen.name));
     decide(&mut open, |matcher, file| Some(matcher.by_any_rule(file)));
 
     let verdict = |(at, file): (usize, io::Result<Candidate>)| {

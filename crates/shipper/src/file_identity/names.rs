@@ -121,11 +121,20 @@ fn words(name: &str) -> impl Iterator<Item = &str> {
     runs.filter_map(|it| str::from_utf8(it).ok())
 }
 
+/// Logrotate's `renamecopy` calls `app.log` `app.log.tmp` while it copies it to `app.log.1`.
+pub fn without_tmp(name: &str) -> &str {
+    name.strip_suffix(".tmp").unwrap_or(name)
+}
+
+/// A key to sort by. Rotation and copying add to a name, so an original comes before what is made of it.
+pub fn originals_first(name: &str) -> (usize, usize) {
+    (without_tmp(name).len(), name.len())
+}
+
 /// Whether rotation could make `name` of `old` by adding a counter after a dot, a date or a suffix.
 /// It does not make `worker-2.log` of `worker.log`.
 pub fn extends(name: &str, old: &str) -> bool {
-    // Logrotate's `renamecopy` has the file under this name while it copies it.
-    let old = old.strip_suffix(".tmp").unwrap_or(old);
+    let old = without_tmp(old);
     let adds_only_such_words = || {
         let mut missing = words(old).peekable();
         let is_explained = |word| {

@@ -1,5 +1,10 @@
 //! The files that a follower has open, and their records in the load state.
 
+#[cfg(test)]
+mod logrotate;
+#[cfg(test)]
+mod races;
+
 use std::{
     collections::{HashMap, HashSet, VecDeque},
     fs::File,
@@ -11,6 +16,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
+use itertools::Itertools;
 use stratum_cli::say;
 
 use super::{
@@ -22,7 +28,11 @@ use super::{
     tail::{LINGER, Tail},
 };
 use crate::{
-    file_identity::{self, Context, FileId, KnownFile, LoadState, Transaction, Verdict},
+    file_identity::{
+        self, Context, FileId, KnownFile, LoadState, Transaction, Verdict, name_of,
+        names::originals_first,
+    },
+    race,
     setup::raise_open_files_limit,
     source::Source,
 };
@@ -34,6 +44,9 @@ const SETTLING: Duration = Duration::from_secs(10);
 const SETTLING_PAUSE: Duration = Duration::from_secs(1);
 /// Positions are saved no more often. A restart sends what came since again.
 const SAVING_PAUSE: Duration = Duration::from_secs(1);
+
+/// In one poll, so that files which are made without a pause hold up no others.
+const LISTINGS_MAX: usize = 8;
 
 const MOVED_OUT: &str = "a file that was being followed has moved out of the patterns";
 
@@ -51,6 +64,7 @@ pub struct Files {
     /// Of files that were closed while the load state could not be written.
     unsaved: Vec<Progress>,
     saved_at: Instant,
+    settling: Duration,
     has_told_missing_files: bool,
     /// Until the first files are identified: the latest of each log, as the last follower left it.
     expected: Vec<KnownFile>,
@@ -161,6 +175,7 @@ impl Files {
             open_files_max: raise_open_files_limit(),
             unsaved: Vec::new(),
             saved_at: Instant::now(),
+            settling: SETTLING,
             has_told_missing_files: false,
             expected,
             warnings: Warnings::default(),
@@ -206,18 +221,12 @@ impl Files {
 
     /// Looks at every file, and identifies the new ones.
     pub fn poll(&mut self) {
-        let open = self.live_inodes();
-        let complain = |path: &Path, error: &_| self.complaints.tell(path, error);
-        let listed = self.patterns.list(|it| open.contains(it), complain);
-        for (inode, given) in &listed {
-            if let Err(error) = self.hold(*inode, given, open.contains(inode)) {
-                self.complaints.tell(&given.path, &error);
-            }
-        }
+        let listed = self.list();
         let mut has_any_left = false;
         for tail in self.tails.iter_mut().filter(|it| !it.known.is_emptied) {
             let inode = inode_of(&tail.source.metadata);
             let given = listed.get(&inode);
+            race::point("look");
             match tail.look(given.map(|it| it.path.as_path())) {
                 Ok(has_left) => has_any_left |= has_left,
                 Err(error) => self.complaints.tell(&tail.source.path, &error),
@@ -234,6 +243,9 @@ impl Files {
         // Before a copy of an emptied file is identified, which then has the same boundary.
         self.end_idle_logs(false);
         let due = self.newcomers.iter().filter(|it| it.1.is_due(has_any_left));
+        // So a copy is measured as it was once its original had gone, and is admitted in its place.
+        let due =
+            due.sorted_by_cached_key(|(_, it)| (originals_first(&name_of(&it.path)), it.listed_at));
         let due = Vec::from_iter(due.map(|it| *it.0));
         let must_save = has_any_left || self.saved_at.elapsed() >= SAVING_PAUSE;
         let has_news = !self.has_told_missing_files
@@ -243,6 +255,28 @@ impl Files {
             self.update(&due);
         }
         self.close_what_has_gone();
+    }
+
+    /// Opens the new files, and lists again until there are none.
+    ///
+    /// A listing that races with rotation can find a copy, and miss its original or find that under an old name.
+    /// But an original keeps its name from before its copy is made, so the next listing has it right.
+    fn list(&mut self) -> HashMap<Inode, Listed> {
+        let mut listed = HashMap::new();
+        for _ in 0..LISTINGS_MAX {
+            let (open, newcomers) = (self.live_inodes(), self.newcomers.len());
+            let complain = |path: &Path, error: &_| self.complaints.tell(path, error);
+            listed = self.patterns.list(|it| open.contains(it), complain);
+            for (inode, given) in &listed {
+                if let Err(error) = self.hold(*inode, given, open.contains(inode)) {
+                    self.complaints.tell(&given.path, &error);
+                }
+            }
+            if self.newcomers.len() == newcomers {
+                break;
+            }
+        }
+        listed
     }
 
     fn hold(&mut self, inode: Inode, given: &Listed, is_open: bool) -> io::Result<()> {
@@ -256,6 +290,7 @@ impl Files {
                 let why = "not followed until another file has gone. Raise the limit of open files";
                 return Err(io::Error::other(why));
             }
+            race::point("open");
             let path = given.path.canonicalize()?;
             let file = File::open(&path)?;
             // If not, rotation has put another there, which the next poll lists.
@@ -350,7 +385,7 @@ impl Files {
         let watched = self.tails.iter().filter(|it| !it.is_succeeded);
         let mut context = Context {
             is_following: true,
-            settling: SETTLING,
+            settling: self.settling,
             watched: watched.map(|it| it.known.id).collect(),
         };
         let mut saved_labels = HashSet::new();

@@ -18,7 +18,7 @@ use stratum_model::Nanos;
 use super::pattern::Pattern;
 use crate::{
     file_identity::{KnownFile, Transaction, names::logs_rotated_to, written_at},
-    links,
+    links, race,
 };
 
 /// A device and an inode. No other file gets them while this one is open.
@@ -117,6 +117,7 @@ impl Patterns {
             let Some((folder, name)) = target.parent().zip(target.file_name()) else {
                 continue;
             };
+            race::point("stat");
             match path.metadata() {
                 Ok(file) if file.is_file() => {
                     (files.entry(inode_of(&file))).or_insert_with(|| Listed::at(path.clone()));
@@ -166,6 +167,7 @@ impl Patterns {
             let (path, log) = (entry.path(), log.clone());
             is_wanted.then_some((inode, Listed { path, log }))
         };
+        race::point("list rotated");
         let entries = fs::read_dir(folder).into_iter().flatten().flatten();
         entries.filter_map(if_wanted).collect()
     }

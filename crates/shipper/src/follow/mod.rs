@@ -2,8 +2,8 @@
 //!
 //! Five times a second it takes these steps:
 //!
-//! 1. It lists the files (`listing`), and opens the new ones. A file stays open until it has left and
-//!    has been idle for a minute, so renaming or deleting it loses nothing.
+//! 1. It lists the files (`listing`) and opens the new ones, until there are none. A file stays open until it has
+//!    left and has been idle for a minute, so renaming or deleting it loses nothing.
 //! 2. It looks at each open file (`tail`), which has grown, has left, or was emptied and begins anew.
 //! 3. It has the new files identified (`files`). The archive or copy of one that it saw leave gets that
 //!    one's label and position.

@@ -24,6 +24,7 @@ use super::{
 use crate::{
     file_identity::{FileId, FileObservation, KnownFile, now, written_at},
     kubelet::Container,
+    race,
     request::Encoder,
     source::Source,
     writers,
@@ -139,14 +140,15 @@ impl Tail {
     /// Notes where the file is `listed`, if it is, and whether it has grown or was emptied. Returns
     /// whether it has just left, or been emptied.
     pub fn look(&mut self, listed: Option<&Path>) -> io::Result<bool> {
-        let metadata = self.source.file.metadata()?;
-        let was_deleted = std::mem::replace(&mut self.is_deleted, metadata.nlink() == 0);
         let has_moved = listed != self.given.as_deref();
         if has_moved {
             self.move_to(listed);
         }
         self.unlisted_looks = listed.map_or(self.unlisted_looks.saturating_add(1), |_| 0);
-        let has_left = listed.is_none() && (has_moved || self.is_deleted != was_deleted);
+        // After the move, which fails for a file that was deleted since the listing.
+        let metadata = self.source.file.metadata()?;
+        let was_deleted = std::mem::replace(&mut self.is_deleted, metadata.nlink() == 0);
+        let has_left = (listed.is_none() && has_moved) || self.is_deleted != was_deleted;
         let is_emptied = match self.look_at_text(&metadata) {
             Err(error) if Source::is_change(&error) => true,
             outcome => outcome?,
@@ -186,6 +188,7 @@ impl Tail {
             self.given = None;
             return;
         };
+        race::point("move");
         // If it has moved on, the next look finds it.
         if let Ok(path) = listed.canonicalize() {
             self.known.seen.move_to(&path);
@@ -388,6 +391,11 @@ impl Tail {
         (self.position, self.is_finished) = (self.known.text.whole.lines, true);
         self.answered.set(Answered::up_to(self.position));
         self.active_at -= LINGER;
+    }
+
+    #[cfg(test)]
+    pub fn pretend_writing_has_ended(&mut self) {
+        self.new_time_since = self.new_time_since.map(|it| it - WRITING_MAX);
     }
 
     /// Whether its last line would be sent, a minute from now.
