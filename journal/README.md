@@ -51,6 +51,7 @@ These eight, in order, explain why Stratum has its shape.
 |---|---|
 | [file-identity.md](file-identity.md) | which lines of a loaded file are the same lines, however they are read |
 | [following.md](following.md), [the-collector-without-files.md](the-collector-without-files.md) | shipping files as they grow, and why the Collector no longer does |
+| [following-through-races.md](following-through-races.md) | the follower's races with logrotate, and the model that found them |
 | [following-by-patterns.md](following-by-patterns.md) | why the follower no longer guesses at rotated names, and when it asks for a pattern |
 | [stack-traces.md](stack-traces.md) | joining lines into one log, without storing a line of a growing file twice |
 | [trace-ids-of-logs.md](trace-ids-of-logs.md) | one reader of traces' ids for every input |

@@ -52,7 +52,7 @@ On 0.3 it fails, as do the eleven other new tests of the follower and its zones.
 
 ## The leads
 
-**The sweep that once lost lines** ([following.md](following.md#measured)). 80 histories of each of the two sweeps, on a machine with three times as much work as cores, lost none. So it stays unexplained, and a stray SIGKILL remains the likeliest cause.
+**The sweep that once lost lines** ([following.md](following.md#measured)). 80 histories of each of the two sweeps, on a machine with three times as much work as cores, lost none. So it stays unexplained, and a stray SIGKILL remains the likeliest cause. [A model of the races](following-through-races.md#what-is-left) did not explain it either.
 
 **Is each double of the loader's sweep a stated one?** Of 120 histories of logging, rotation and loads, none lost a line and 33 doubled some. In each the command said that it stored a file as new.
 

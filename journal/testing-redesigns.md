@@ -11,7 +11,7 @@ An independent test of the changes since release 0.3, by a reader who wrote none
 | A double click on Save overruled a conflict. The first click fetched the other person's change, and the second replaced it before the warning could be read | new | Fixed, for dashboards and rules |
 | A 64-bit trace id, without its zeros or in a `traceparent`, missed logs that mention it with 32 digits: it found 68 of 92 | 0.3 found fewer | Fixed |
 | A purge of a bare number of 13 digits or more also takes logs that have it with leading zeros, since it may be a trace's id. `4111111111111` took `order 0004111111111111` | new | Fixed: a decimal number has no other spellings (KN122) |
-| `no_history_of_logrotate_and_kills_loses_a_line` failed once, beside seven other tests: history 15, with `renamecopy` and times in whole seconds, doubled 400 lines. It has no stack trace | unknown | Open, and unexplained. To find a rate it was run eight more times on each release, with 75 other histories of `renamecopy`. None failed |
+| `no_history_of_logrotate_and_kills_loses_a_line` failed once, beside seven other tests: history 15, with `renamecopy` and times in whole seconds, doubled 400 lines. It has no stack trace | unknown | [Explained and fixed later](following-through-races.md). To find a rate it was run eight more times on each release, with 75 other histories of `renamecopy`. None failed |
 
 ## What held
 
