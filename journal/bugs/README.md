@@ -399,7 +399,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [PG9](fixed/PG9-a-purge-removes-later-equal-records.md) | A running purge removes equal records that were stored after it | fixed |
 | [PG10](fixed/PG10-erased-leaves-an-expired-record-in-a-rollup.md) | `erased` leaves an expired record in a rollup | fixed |
 | [PG11](fixed/PG11-usage-leaves-out-tenants.md) | Usage leaves out the tenants beyond a hundred | fixed |
-| [PG12](PG12-a-rule-that-dropped-nothing-refuses-old-records.md) | A rule that dropped nothing refuses old records for good | partly fixed; the rest is open |
+| [PG12](fixed/PG12-a-rule-that-dropped-nothing-refuses-old-records.md) | A rule that dropped nothing refuses old records for good | fixed |
 | [PG13](fixed/PG13-a-wrong-clock-empties-answers-under-a-rule.md) | With a rule, a wrong bucket clock empties answers without marking them | fixed |
 | [PG14](fixed/PG14-keep-all-purges-later-records.md) | `recover --keep-all` purges records that were stored after a purge | same as PG9 |
 | [PR1](fixed/PR1-rfc-5424-loses-the-texts-level.md) | An RFC 5424 message loses the level that its text states | fixed |

@@ -97,6 +97,13 @@ pub trait Bucket: Send + Sync {
     async fn has_path(&self, path: &str) -> Result<bool>;
     /// Those that the commit of a flushed `file` added. `None` if it is lost or damaged.
     async fn ids_in(&self, file: &Entry) -> std::result::Result<Option<Ids>, Unavailable>;
+    /// The oldest row of each service and level in a data `file`. Any may be left out that is not older than
+    /// `before` says of those two. `None` if the file is lost or damaged.
+    async fn oldest_rows(
+        &self,
+        file: &Entry,
+        before: &SoughtBefore<'_>,
+    ) -> Result<Option<Vec<OldestRow>>>;
     /// Every data file, index and rollup.
     fn objects(&self) -> BoxStream<'_, Result<ObjectName>>;
     /// The same, each with its length where the bucket tells it.
@@ -173,6 +180,17 @@ pub trait Permit: Send + Sync {
     /// Returns once nobody else can have led, and fails once that will never be sure again.
     async fn wait(&self) -> Result<()>;
 }
+
+/// What a retention rule can tell of a row.
+#[derive(Clone, Debug)]
+pub struct OldestRow {
+    pub service: String,
+    pub level: Option<&'static str>,
+    pub time: Nanos,
+}
+
+/// For a service and a level, the time before which rows are sought.
+pub type SoughtBefore<'a> = dyn Fn(&str, Option<&str>) -> Nanos + Sync + 'a;
 
 /// A control object, as a listing shows it.
 pub struct Listed {

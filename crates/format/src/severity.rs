@@ -86,6 +86,10 @@ impl Severities {
         Self(self.0 | 1 << severity.0)
     }
 
+    pub fn iter(self) -> impl Iterator<Item = Severity> {
+        ((0..).map_while(Severity::from_number)).filter(move |it| self.0 & 1 << it.0 != 0)
+    }
+
     pub fn meets(self, other: Self) -> bool {
         self.0 & other.0 != 0
     }

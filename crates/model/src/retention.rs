@@ -70,6 +70,24 @@ impl RetentionPolicy {
         (self.rules.iter().map(|it| it.retention)).fold(self.default, Ord::max)
     }
 
+    /// The place of the rule that decides for such a row. That of the default is after the last rule.
+    pub fn rule_of(
+        &self,
+        tenant: &Tenant,
+        signal: Signal,
+        service: &str,
+        level: Option<&str>,
+    ) -> usize {
+        let mut rules = self.rules.iter();
+        (rules.position(|it| it.concerns(tenant, signal) && it.selector.matches(service, level)))
+            .unwrap_or(self.rules.len())
+    }
+
+    /// By a place that [`Self::rule_of`] gives.
+    pub fn retention_of(&self, rule: usize) -> Duration {
+        self.rules.get(rule).map_or(self.default, |it| it.retention)
+    }
+
     /// Each row is in exactly one of them. The shortest retention comes first.
     pub fn classes(&self, tenant: &Tenant, signal: Signal) -> Vec<Class> {
         let (mut rules, mut rest) = (Vec::new(), self.default);
@@ -214,7 +232,8 @@ impl RetentionRule {
             == (&other.tenant, other.signal, &other.selector)
     }
 
-    fn concerns(&self, tenant: &Tenant, signal: Signal) -> bool {
+    /// Whether it applies to this tenant and signal at all.
+    pub fn concerns(&self, tenant: &Tenant, signal: Signal) -> bool {
         self.tenant.as_ref().is_none_or(|it| it == tenant)
             && self.signal.is_none_or(|it| it == signal)
             && (signal == Signal::Logs || !self.selector.names_a_level())

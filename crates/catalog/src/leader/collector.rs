@@ -40,6 +40,7 @@ use stratum_model::{DAY, Entry, Kind, ObjectName, Version, nanos};
 use stratum_store::StoreFolder;
 
 use super::{
+    census::Census,
     clocks::Clocks,
     commit_copies::CommitCopies,
     context::Context,
@@ -76,6 +77,7 @@ pub struct Garbage {
     wants_checkpoint: Mutex<bool>,
     damaged_files: Mutex<usize>,
     pub erasure: Erasure,
+    pub census: Mutex<Census>,
 }
 
 impl Garbage {

@@ -2,6 +2,7 @@
 //! that order.
 
 mod carried_files;
+mod census;
 mod claims;
 mod clocks;
 mod collector;

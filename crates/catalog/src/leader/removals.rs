@@ -1,51 +1,33 @@
 //! What each tick does for retention rules and purges. Pure functions of a snapshot.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc};
 
 use itertools::{Itertools, iproduct};
-use stratum_model::{
-    Entry, Kind, ObjectName, PurgeState, Rederiving, RetentionPolicy, Signal, Tenant, TimeRange,
-    Version,
-};
+use stratum_model::{Entry, Kind, ObjectName, PurgeState, Rederiving, Signal, Tenant, Version};
 
-use super::rederive::Marks;
-use crate::state::Snapshot;
+use super::{census::Census, rederive::Marks};
+use crate::state::{RuleHistory, Snapshot};
 
-/// The objects that have only rows below the floors of the rules in force.
-pub fn expired_by_rules(snapshot: &Snapshot) -> Vec<Arc<Entry>> {
+/// The objects that have only rows below the floors of the `rules` in force.
+pub fn expired_by_rules(
+    snapshot: &Snapshot,
+    rules: &RuleHistory,
+    census: &Census,
+) -> Vec<Arc<Entry>> {
     let mut gone = Vec::new();
     for (tenant, signal) in iproduct!(snapshot.tenants(), Signal::ALL) {
         let Some(floor_of) = snapshot.floors_of_classes(tenant, signal) else {
             continue;
         };
+        let is_unread = census.unread_below_floors(rules, (tenant, signal));
         for day in snapshot.days_of_classes(tenant, signal) {
-            gone.extend(snapshot.wholly_before((tenant, signal), day, floor_of(day.0)));
+            let objects = snapshot.wholly_before((tenant, signal), day, floor_of(day.0));
+            if !(objects.iter()).any(|it| it.object.kind == Kind::Data && is_unread(it)) {
+                gone.extend(objects);
+            }
         }
     }
     gone
-}
-
-/// Whether any data file may have rows of these `times` that the `policy` keeps for this `retention`.
-pub fn may_have_class(
-    snapshot: &Snapshot,
-    times: TimeRange,
-    policy: &RetentionPolicy,
-    retention: Duration,
-) -> bool {
-    iproduct!(snapshot.tenants(), Signal::ALL).any(|(tenant, signal)| {
-        let (own, others): (Vec<_>, Vec<_>) = policy
-            .classes(tenant, signal)
-            .into_iter()
-            .partition(|it| it.retention == retention);
-        own.iter().any(|class| {
-            snapshot
-                .entries(tenant, signal, Kind::Data, times)
-                .any(|file| {
-                    others.iter().all(|it| it.id != file.class)
-                        && class.selector.may_match_among(&file.services)
-                })
-        })
-    })
 }
 
 /// Takes each purge a step further, if it can be in this `version`. Those that are `erased` have left

@@ -133,6 +133,7 @@ impl Sequencer {
             observation: self.clocks.observation(),
             collected: self.garbage.collected(),
             erased: self.garbage.erasure.erased(),
+            census: &self.garbage.census,
             is_forced: std::mem::take(&mut self.must_write),
         };
         let stamped_until = tick.observation.stamped_until;

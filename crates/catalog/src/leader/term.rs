@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     carried_files::{CarriedFiles, LoggedFiles},
+    census,
     clocks::{Clocks, Reading},
     collector::{Collector, Garbage},
     commit_copies::CommitCopies,
@@ -309,7 +310,7 @@ async fn do_chores(
         context.clone(),
         leader.leadership.clone(),
         clocks.clone(),
-        garbage,
+        garbage.clone(),
         ids,
     );
     tokio::select! {
@@ -319,5 +320,6 @@ async fn do_chores(
         () = watermark.keep_writing() => {}
         () = copies.keep_tidying() => {}
         () = collect(&context, collector, &watermark, &copies) => {}
+        () = census::keep_taking(&context, &garbage.census) => {}
     }
 }

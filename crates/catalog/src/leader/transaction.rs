@@ -3,11 +3,13 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use stratum_model::{
     Entry, Kind, Nanos, ObjectName, PurgeState, RetentionPolicy, SECOND, TimeRange, Version, nanos,
 };
 
 use super::{
+    census::Census,
     erasure::may_have_rows_of,
     rederive::{self, Marks},
     removals,
@@ -67,7 +69,7 @@ fn may_be_purged_since(state: &State, file: &Entry, version: Version) -> bool {
 }
 
 /// What a tick needs from outside the state.
-pub struct Tick {
+pub struct Tick<'a> {
     pub bucket_time: Nanos,
     pub wall_clock: Nanos,
     pub observation: Observation,
@@ -75,6 +77,7 @@ pub struct Tick {
     pub collected: Version,
     /// See [`Erasure`](super::erasure::Erasure).
     pub erased: BTreeSet<ObjectName>,
+    pub census: &'a Mutex<Census>,
     pub is_forced: bool,
 }
 
@@ -284,6 +287,7 @@ impl Transaction {
             version,
             uptime,
             retention,
+            level,
             ..
         } = self.head;
         let settings = Settings {
@@ -326,22 +330,20 @@ impl Transaction {
             self.ticked = true;
             if !rules.is_empty() {
                 let are_rows = |times| with_rows_in(&self.state, times).next().is_some();
-                let files = self.state.snapshot();
-                let may_be_of_class = |times, policy: &_, retention| {
-                    removals::may_have_class(&files, times, policy, retention)
-                };
+                // Whole files are dropped on the same evidence by which the floors have risen.
+                let census = tick.census.lock();
                 rules.raise_floors(
                     (undisputed, uptime),
-                    settings.grace,
+                    (settings.grace, level),
                     are_rows,
-                    may_be_of_class,
+                    |policy, rule| census.oldest_row(policy, rule),
                 );
                 let settled = rules.settled_time().unwrap_or(Nanos::MIN);
                 timeline.set_time_of_rules(outvoting.unwrap_or(now).max(settled));
                 rules.forget(timeline.read_floor, timeline.dropped_before());
                 let read_floors = [self.state.head().timeline.read_floor, timeline.read_floor];
                 rules.forget_covered(read_floors, timeline.dropped_before());
-                self.expire_classes();
+                self.expire_classes(&census);
             }
             self.apply(removals::advance_purges(
                 &self.snapshot(),
@@ -352,8 +354,8 @@ impl Transaction {
     }
 
     /// A class's files and all that counts their rows go in one version.
-    fn expire_classes(&mut self) {
-        let remove = removals::expired_by_rules(&self.snapshot());
+    fn expire_classes(&mut self, census: &Census) {
+        let remove = removals::expired_by_rules(&self.snapshot(), &self.head.rules, census);
         if !remove.is_empty() {
             self.head.last_removal = self.head.version;
         }

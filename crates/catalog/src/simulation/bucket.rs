@@ -22,7 +22,10 @@ use super::{
 };
 use crate::{
     Upload,
-    env::{Bucket, Condition, Listed, MetadataDb, OPEN_TIMEOUT, Permit, Tag, within},
+    env::{
+        Bucket, Condition, Listed, MetadataDb, OPEN_TIMEOUT, OldestRow, Permit, SoughtBefore, Tag,
+        within,
+    },
     error::Result,
 };
 
@@ -235,6 +238,19 @@ impl Bucket for SimulatedBucket {
         let path = path.to_owned();
         self.request(move |universe| universe.stored.lock().control.contains_key(&path))
             .await
+    }
+
+    /// Its rows have no services or levels, and its rules match them all. So a file's entry tells enough.
+    async fn oldest_rows(
+        &self,
+        file: &Entry,
+        _: &SoughtBefore<'_>,
+    ) -> Result<Option<Vec<OldestRow>>> {
+        Ok(Some(vec![OldestRow {
+            service: String::new(),
+            level: None,
+            time: file.times.hull().min,
+        }]))
     }
 
     async fn ids_in(&self, file: &Entry) -> Result<Option<Ids>, Unavailable> {

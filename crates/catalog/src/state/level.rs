@@ -34,6 +34,9 @@ impl Level {
     pub const JOINED_LINES: Self = Self(3);
     /// No node stores a log without a key that equals a purged one, whatever its neighbours.
     pub const PURGES_STOP_EQUAL_LOGS: Self = Self(3);
+    /// A floor spares the rules of its class that have dropped nothing. A node that did not heed that would
+    /// remove their rows.
+    pub const IDLE_RULES: Self = Self(3);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
     pub const NEWEST: Self = Self(3);
 

@@ -28,6 +28,6 @@ pub use numbering::{Skip, microseconds};
 pub use partition::Partition;
 pub use record::{Position, Record};
 pub use replica::Replica;
-pub use rules::RuleHistory;
+pub use rules::{IdleRule, RuleHistory};
 pub use snapshot::Snapshot;
 pub use timeline::Timeline;

@@ -126,14 +126,14 @@ impl Snapshot {
         self.removals.rules.dropped(tenant, signal)
     }
 
-    /// Tells by an object's class before which time the rules have dropped all its rows. `None` if they have
-    /// dropped nothing.
+    /// Tells by an object's class before which time the rules have dropped all its rows, but for any of an
+    /// idle rule in force. `None` if they have dropped nothing.
     pub fn floors_of_classes(
         &self,
         tenant: &Tenant,
         signal: Signal,
     ) -> Option<impl Fn(Option<ClassId>) -> Nanos + use<>> {
-        let dropped = self.dropped_by_rules(tenant, signal);
+        let dropped = self.removals.rules.floors_of_classes(tenant, signal);
         if dropped.is_empty() {
             return None;
         }

@@ -11,17 +11,20 @@
 //! keeps rows as long as that policy and the new one both do. So the grace begins again only for the
 //! rows that a changed rule matches.
 //!
+//! Rules of one retention share a floor, which spares each until it has passed a row of that rule. Until
+//! then the rule is *idle*, and leaves nothing behind if it is removed. `leader::census` finds those rows.
+//!
 //! Invariant: a floor hides its rows for good, whatever the rules become. So a rollup that still counts
 //! them is never believed, and a retry cannot bring them back.
 
-use std::{sync::Arc, time::Duration};
+use std::{borrow::Cow, cmp::Reverse, sync::Arc, time::Duration};
 
 use stratum_model::{
     Class, Expiry, Nanos, RetentionPolicy, Selector, Signal, Tenant, TimeRange, Version,
 };
 use stratum_wire::message;
 
-use super::delayed::Delayed;
+use super::{delayed::Delayed, level::Level};
 
 /// All generations are written with every version. With so many that have no floors, or so many that have,
 /// a change is taken only if it shortens no retention.
@@ -54,17 +57,29 @@ struct Generation {
     clock: Delayed,
     /// For some of the policy's retentions, the time before which their rows are gone for good.
     floors: Vec<(Duration, Nanos)>,
+    /// The places of the rules that those floors spare, since they have passed no row of theirs.
+    spared: Vec<u32>,
 }
-message!(Generation { 1 since, 2 policy, 3 clock, 4 floors });
+message!(Generation { 1 since, 2 policy, 3 clock, 4 floors, 5 spared });
+
+/// A rule whose clock runs, and which has dropped no row.
+pub struct IdleRule<'a> {
+    pub policy: &'a RetentionPolicy,
+    /// See [`RetentionPolicy::rule_of`].
+    pub rule: usize,
+    /// That of its class.
+    pub floor: Option<Nanos>,
+}
 
 impl Generation {
     fn new(policy: RetentionPolicy, since: Version) -> Self {
-        let (clock, floors) = Default::default();
+        let (clock, floors, spared) = Default::default();
         Self {
             since,
             policy,
             clock,
             floors,
+            spared,
         }
     }
 
@@ -102,7 +117,26 @@ impl Generation {
         Some(self.floors.iter().find(|it| it.0 == retention)?.1)
     }
 
+    /// The places of its rules, with the default, that have this `retention`.
+    fn rules_of(&self, retention: Duration) -> impl Iterator<Item = usize> {
+        (0..=self.policy.rules.len()).filter(move |it| self.policy.retention_of(*it) == retention)
+    }
+
     fn dropped(&self, tenant: &Tenant, signal: Signal) -> Vec<Expiry> {
+        let mut policy = Cow::Borrowed(&self.policy);
+        for &rule in &self.spared {
+            let RetentionPolicy { default, rules } = policy.to_mut();
+            *(rules.get_mut(rule as usize)).map_or(default, |it| &mut it.retention) = Duration::MAX;
+        }
+        self.below_floors(&policy, tenant, signal)
+    }
+
+    fn below_floors(
+        &self,
+        policy: &RetentionPolicy,
+        tenant: &Tenant,
+        signal: Signal,
+    ) -> Vec<Expiry> {
         if self.floors.is_empty() {
             return Vec::new();
         }
@@ -114,7 +148,7 @@ impl Generation {
             self.floor(retention)
                 .map(|before| Expiry { selector, before })
         };
-        let classes = self.policy.classes(tenant, signal);
+        let classes = policy.classes(tenant, signal);
         classes.into_iter().filter_map(expiry).collect()
     }
 }
@@ -211,14 +245,14 @@ impl RuleHistory {
     }
 
     /// For a tick at an undisputed time `now`. A floor rises only if there `are_rows` below its new
-    /// place, and is first set only if they `may_be_of_class`, which is given by its policy and retention.
+    /// place. It is first set, and ceases to spare a rule, once it has passed the rule's `oldest_row`.
     /// So a longer retention still lets old records in where none were dropped.
     pub fn raise_floors(
         &mut self,
         (now, uptime): (Nanos, Duration),
-        grace: Duration,
+        (grace, level): (Duration, Level),
         are_rows: impl Fn(TimeRange) -> bool,
-        may_be_of_class: impl Fn(TimeRange, &RetentionPolicy, Duration) -> bool,
+        oldest_row: impl Fn(&RetentionPolicy, usize) -> Nanos,
     ) {
         let mut running = self.generations.split_off(self.first_running());
         let longest = running.last().map(|it| it.policy.longest());
@@ -230,7 +264,9 @@ impl RuleHistory {
             let Some(settled) = generation.clock.settled().filter(|it| *it <= now) else {
                 continue;
             };
-            let raised = |retention| {
+            let (mut floors, mut spared) = (Vec::new(), generation.spared.clone());
+            let retentions = generation.policy.retentions().into_iter();
+            for retention in retentions.filter(|it| Some(*it) < longest) {
                 let (floor, cutoff) = (
                     generation.floor(retention),
                     Expiry::cutoff(settled, retention),
@@ -239,17 +275,27 @@ impl RuleHistory {
                     min: floor.unwrap_or(Nanos::MIN),
                     max: cutoff - 1,
                 };
+                let has_row = |rule| oldest_row(&generation.policy, rule) < cutoff;
                 let rises = are_rows(passed)
-                    && (floor.is_some() || may_be_of_class(passed, &generation.policy, retention));
-                Some((retention, rises.then_some(cutoff).max(floor)?))
-            };
-            let retentions = generation.policy.retentions().into_iter();
-            generation.floors = retentions
-                .filter(|it| Some(*it) < longest)
-                .filter_map(raised)
-                .collect();
+                    && (floor.is_some() || generation.rules_of(retention).any(has_row));
+                if rises && floor.is_none() && level >= Level::IDLE_RULES {
+                    spared.extend(generation.rules_of(retention).map(|it| it as u32));
+                }
+                floors.extend((rises.then_some(cutoff).max(floor)).map(|it| (retention, it)));
+            }
+            (generation.floors, generation.spared) = (floors, spared);
             superseded = at;
             break;
+        }
+        for generation in &mut running {
+            let is_idle = |&&rule: &&u32| {
+                let floor = generation.floor(generation.policy.retention_of(rule as usize));
+                Some(oldest_row(&generation.policy, rule as usize)) >= floor
+            };
+            let spared = Vec::from_iter(generation.spared.iter().filter(is_idle).copied());
+            if spared != generation.spared {
+                Arc::make_mut(generation).spared = spared;
+            }
         }
         let last = running.pop();
         // A clock that is ahead was wrong, and must not hide the rows of the next policy.
@@ -257,6 +303,25 @@ impl RuleHistory {
             !it.floors.is_empty() || *at >= superseded && it.clock.settled() <= Some(now)
         });
         self.generations.extend(carried.map(|it| it.1).chain(last));
+    }
+
+    /// Those of each policy whose clock runs. Until the next change they only become fewer.
+    pub fn idle_rules(&self) -> impl Iterator<Item = Vec<IdleRule<'_>>> {
+        let longest = self.generations.last().map(|it| it.policy.longest());
+        let running = self.generations[self.first_running()..].iter();
+        running.map(move |generation| {
+            let policy = &generation.policy;
+            let idle = |rule| {
+                let floor = generation.floor(policy.retention_of(rule));
+                let is_idle = floor.is_none() || generation.spared.contains(&(rule as u32));
+                (is_idle && Some(policy.retention_of(rule)) < longest).then_some(IdleRule {
+                    policy,
+                    rule,
+                    floor,
+                })
+            };
+            (0..=policy.rules.len()).filter_map(idle).collect()
+        })
     }
 
     /// The time by which the rules in force have dropped rows. They must never hide by an earlier one.
@@ -351,6 +416,14 @@ impl RuleHistory {
             .collect()
     }
 
+    /// The same, but as if the floors whose clocks run spared no rule, so that their selectors are those of classes.
+    pub fn floors_of_classes(&self, tenant: &Tenant, signal: Signal) -> Vec<Expiry> {
+        let (earlier, running) = self.generations.split_at(self.first_running());
+        let whole = (running.iter()).flat_map(|it| it.below_floors(&it.policy, tenant, signal));
+        let earlier = earlier.iter().flat_map(|it| it.dropped(tenant, signal));
+        earlier.chain(whole).collect()
+    }
+
     /// For a catalog that is recovered as `version`: the floors of all these `histories`, and then the
     /// `policy`, whose grace period begins again.
     pub fn recovered<'a>(
@@ -360,7 +433,11 @@ impl RuleHistory {
     ) -> Self {
         let mut generations = Vec::from_iter(histories.flat_map(|it| &it.generations).cloned());
         generations.retain(|it| !it.floors.is_empty());
-        generations.sort_by_key(|it| (it.since, std::cmp::Reverse(it.clock.settled())));
+        // Of the copies of a generation, the one that has dropped most comes first.
+        generations.sort_by_key(|it| {
+            let progress = Reverse((it.clock.settled(), it.floors.len()));
+            (it.since, progress, it.spared.len())
+        });
         generations.dedup_by(|a, b| (a.since, &a.policy) == (b.since, &b.policy));
         let mut history = Self { generations };
         let next = Generation::new(policy.with_audit_rule(), version);

@@ -15,12 +15,13 @@ use stratum_store::{Store, StoreFolder};
 
 use super::{
     anchor::Anchors, damage::Damage, flushed_ids, generation, hedge::Hedge,
-    id_segments::IdSegments, replay::Replay, slate::Slate, slate_reader::SlateReader,
+    id_segments::IdSegments, oldest_rows::oldest_rows, replay::Replay, slate::Slate,
+    slate_reader::SlateReader,
 };
 use crate::{
     backup::folder as backup_folder,
     election::LEASE_PATH,
-    env::{Bucket, Condition, Listed, MetadataDb, Permit, Tag},
+    env::{Bucket, Condition, Listed, MetadataDb, OldestRow, Permit, SoughtBefore, Tag},
     error::{CatalogError, Result},
     leader::{CopyName, Mark, UNKNOWN_PATH},
     rebuild::{Checkpoint, LIVE_PATH, Markers},
@@ -155,6 +156,14 @@ impl Bucket for StoreBucket {
 
     async fn ids_in(&self, file: &Entry) -> std::result::Result<Option<Ids>, Unavailable> {
         flushed_ids::ids_in(&self.store, &*self.id_segments(), file).await
+    }
+
+    async fn oldest_rows(
+        &self,
+        file: &Entry,
+        before: &SoughtBefore<'_>,
+    ) -> Result<Option<Vec<OldestRow>>> {
+        oldest_rows(&self.store, file, before).await
     }
 
     fn objects(&self) -> BoxStream<'_, Result<ObjectName>> {

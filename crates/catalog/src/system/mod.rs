@@ -16,6 +16,7 @@ mod host;
 mod id_segments;
 mod manifest;
 mod node_keys;
+mod oldest_rows;
 pub(crate) mod peers;
 mod prefetch;
 mod replay;

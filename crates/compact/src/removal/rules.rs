@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use futures::FutureExt;
 use itertools::iproduct;
 use stratum_catalog::Snapshot;
-use stratum_format::{Removal, Row, Segment, Severities, Severity};
+use stratum_format::{Removal, Row, Segment};
 use stratum_model::{ClassId, Entry, Expiry, Kind, Signal, Tenant};
 use tokio::time::Instant;
 
@@ -83,10 +83,7 @@ struct Expired(Expiry);
 impl Expired {
     /// For each severity that the segment has.
     fn verdicts(&self, segment: &Segment) -> impl Iterator<Item = bool> {
-        let severities = (0..).map_while(Severity::from_number);
-        let present =
-            severities.filter(|&it| segment.severities.meets(Severities::default().with(it)));
-        present.map(|it| self.0.selector.matches(segment.service, it.name()))
+        (segment.severities.iter()).map(|it| self.0.selector.matches(segment.service, it.name()))
     }
 }
 

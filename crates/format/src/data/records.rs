@@ -7,7 +7,7 @@ use arrow::{
 use stratum_model::{Delivery, Nanos, Signal};
 
 use super::GroupReader;
-use crate::{Column, Fixed, FormatError, Rows};
+use crate::{Column, Fixed, FormatError, Rows, Severity};
 
 impl GroupReader {
     /// Needs [`Fixed::Time`].
@@ -17,16 +17,32 @@ impl GroupReader {
         Ok(times.values().to_vec())
     }
 
+    /// Needs [`Fixed::severity`].
+    pub fn row_severities(&self, signal: Signal) -> Result<Vec<Severity>, FormatError> {
+        let severity = |name: Option<&str>| Severity::of(name.unwrap_or_default().as_bytes());
+        self.of_texts(Fixed::severity(signal), severity)
+    }
+
     /// Needs [`Fixed::Types`].
     pub fn row_deliveries(&self) -> Result<Vec<Option<Delivery>>, FormatError> {
-        let types = self.read(&Column::Fixed(Fixed::Types))?;
-        let parse =
-            |types: Option<&str>| Delivery::parse(types?.split_once(Delivery::SEPARATOR)?.1);
-        let Some(coded) = types.as_dictionary_opt::<Int32Type>() else {
-            return Ok(types.as_string_view().iter().map(parse).collect());
+        self.of_texts(Fixed::Types, |types| {
+            Delivery::parse(types?.split_once(Delivery::SEPARATOR)?.1)
+        })
+    }
+
+    /// What `parse` makes of each row's text. It sees each of a dictionary's only once.
+    fn of_texts<T: Copy>(
+        &self,
+        column: Fixed,
+        parse: impl Fn(Option<&str>) -> T,
+    ) -> Result<Vec<T>, FormatError> {
+        let texts = self.read(&Column::Fixed(column))?;
+        let Some(coded) = texts.as_dictionary_opt::<Int32Type>() else {
+            return Ok(texts.as_string_view().iter().map(parse).collect());
         };
-        let by_code = Vec::from_iter(coded.values().as_string::<i32>().iter().map(parse));
-        Ok(coded.keys_iter().map(|code| by_code[code?]).collect())
+        let by_code = Vec::from_iter(coded.values().as_string::<i32>().iter().map(&parse));
+        let of_code = |code: Option<usize>| code.map_or_else(|| parse(None), |it| by_code[it]);
+        Ok(coded.keys_iter().map(of_code).collect())
     }
 
     /// Those that are `wanted`, which some must be. Needs [`Footer::all_columns`](super::Footer::all_columns).

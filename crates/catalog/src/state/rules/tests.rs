@@ -32,7 +32,8 @@ fn tick(history: &mut RuleHistory, second: u64) {
         (START + second) as Nanos * SECOND,
         Duration::from_secs(second),
     );
-    history.raise_floors(now, Duration::from_secs(GRACE), |_| true, |_, _, _| true);
+    let grace = Duration::from_secs(GRACE);
+    history.raise_floors(now, (grace, Level::NEWEST), |_| true, |_, _| 0);
     let read_floors = [6, 5].map(|age| Version(second.saturating_sub(age)));
     history.forget(read_floors[1], 0);
     history.forget_covered(read_floors, 0);

@@ -487,8 +487,7 @@ async fn a_rule_that_has_dropped_nothing_turns_nothing_away_once_it_is_gone() {
 
 /// Rules of one retention share a floor.
 #[tokio::test]
-#[should_panic(expected = "it is turned away")]
-async fn known_issue_a_rule_for_a_level_without_logs_turns_them_away_once_it_is_gone() {
+async fn a_rule_for_a_level_without_logs_turns_none_away_once_it_is_gone() {
     let bed = Bed::start([forgetful_node("all")]).await;
     assert!(send(&bed, "shop", "DEBUG", 5).await);
     let rules = ["level:debug", "level:trace"].map(|it| json!({ "query": it, "retention": "1d" }));
@@ -497,6 +496,56 @@ async fn known_issue_a_rule_for_a_level_without_logs_turns_them_away_once_it_is_
     eventually("the grace is over", status, |it| it["rows"] == 0).await;
     set(&bed, &json!({ "retention": "30d", "rules": [] })).await;
     assert!(send(&bed, "shop", "TRACE", 4).await, "it is turned away");
+    assert!(!send(&bed, "shop", "DEBUG", 5).await);
+    assert_eq!(bodies(&bed).await, "TRACE 4");
+}
+
+#[tokio::test]
+async fn nor_does_a_rule_for_a_service_between_those_of_a_file() {
+    check_billing_is_taken_after_its_rule("audit").await;
+}
+
+/// The footer says only that the row group has both levels, and times on both sides of the floor.
+#[tokio::test]
+async fn nor_does_a_rule_whose_logs_are_younger_than_the_others_of_their_row_group() {
+    let (bed, minute) = (Bed::start([forgetful_node("all")]).await, DAY / 1440);
+    let logs = [(40, "DEBUG"), (20, "TRACE")];
+    let logs = logs.map(|(age, level)| line(now() - age * minute, level, level, &[]));
+    bed.store(&logs_of("shop", logs)).await;
+    assert!(send(&bed, "shop", "DEBUG", 5).await);
+    let rules =
+        ["level:debug", "level:trace"].map(|it| json!({ "query": it, "retention": "30min" }));
+    set(&bed, &json!({ "retention": "30d", "rules": rules })).await;
+    let status = async || call(bed.client(0).get("/api/v1/status")).await.1;
+    eventually("the grace is over", status, |it| it["rows"] != 3).await;
+    set(&bed, &json!({ "retention": "30d", "rules": [] })).await;
+    assert!(send(&bed, "shop", "TRACE", 4).await, "it is turned away");
+    assert_eq!(bodies(&bed).await, "TRACE, TRACE 4");
+}
+
+/// The leader drops the files of their class whole. The last rule never has a row.
+#[tokio::test]
+async fn a_rule_that_drops_its_first_log_late_keeps_its_retry_out() {
+    let mut bed = Bed::start([forgetful_node("all")]).await;
+    let rules = ["debug", "trace", "warn"];
+    let rules = rules.map(|it| json!({ "query": format!("level:{it}"), "retention": "5s" }));
+    set(&bed, &json!({ "retention": "30d", "rules": rules })).await;
+    let mut dropped = Vec::new();
+    for level in ["DEBUG", "TRACE"] {
+        bed.cluster.nodes[0].terminate().await.unwrap();
+        bed.cluster.start_stopped().await.unwrap();
+        let export = logs_of("shop", [line(now(), level, level, &[])]);
+        bed.store(&export).await;
+        let status = async || call(bed.client(0).get("/api/v1/status")).await.1;
+        eventually("it is dropped", status, |it| it["rows"] == 0).await;
+        dropped.push(export);
+    }
+    set(&bed, &json!({ "retention": "30d", "rules": [] })).await;
+    for export in &dropped {
+        assert_eq!(bed.client(0).send(export).await.unwrap().rejected, 1);
+    }
+    assert!(send(&bed, "shop", "WARN", 4).await, "it is turned away");
+    assert_eq!(bodies(&bed).await, "WARN 4");
 }
 
 #[tokio::test]
