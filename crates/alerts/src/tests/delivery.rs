@@ -539,3 +539,37 @@ async fn a_damaged_backlog_raises_a_failure() {
     assert!(summary.contains(first.as_ref()), "{summary}");
     assert_eq!(paths().await.len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_kill_that_loses_a_receipt_holds_an_alert_only_if_alertmanager_never_had_it() {
+    for (has_it, restarted) in [true, false]
+        .into_iter()
+        .cartesian_product([125, 169, 170, 300])
+    {
+        // Its start is due at second 120, and its end at 170.
+        let world = World::new(&[("cart", 100..130)]);
+        world.save("busy", json!({ "above": 5 })).await;
+        let node = world.start("a");
+        world.at(50, |it| it.receivers_are_down = !has_it).await;
+        while world.managed().is_empty() && world.second() < 121 {
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        }
+        drop(node);
+        world
+            .at(restarted, |it| it.receivers_are_down = false)
+            .await;
+        let _node = world.start("b");
+        world.until(900).await;
+        let periods = world.managed_periods().into_values().flatten();
+        let end = (periods.exactly_one().unwrap().end - ORIGIN) / SECOND;
+        let expected = match (has_it, restarted) {
+            (true, _) => restarted.max(170),
+            (false, 125) => restarted + 50,
+            (false, _) => restarted + 360,
+        } as i64;
+        assert!(
+            (expected..expected + 3).contains(&end),
+            "{has_it} {restarted}: {end}"
+        );
+    }
+}

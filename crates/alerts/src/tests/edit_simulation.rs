@@ -20,10 +20,12 @@ const NODES: [&str; 2] = ["x", "y"];
 const EVERY: i64 = 10;
 const WINDOW: i64 = 30;
 const LINES_END: i64 = 4000;
-/// A killed owner takes the results of its last 20 periods with it, if they changed nothing.
-const UNWRITTEN: i64 = 22 * EVERY;
+/// A result is written within a second, and is lost if its node is killed first.
+const UNWRITTEN: i64 = 2;
+/// Nor is that of a window which was this old at the kill excused.
+const LOST_AGE_MAX: i64 = 22 * EVERY;
 pub const CAVEAT: &str = "without the records that have expired or been purged";
-/// The first two found deferred windows closed. The others showed what the model must allow.
+/// The first two found deferred windows closed. The others have a kill in a catch-up, or two owners.
 const SEEDS_OF_BUGS: [u64; 5] = [134, 178, 677, 1535, 1837];
 
 #[test]
@@ -182,14 +184,16 @@ impl Model {
             });
             seconds[first.unwrap()]
         };
-        let is_written =
-            |at: &i64| !(self.kills.iter()).any(|it| (it - UNWRITTEN..=*it).contains(at));
+        let is_lost = |revision: usize| {
+            let at = answered(revision);
+            (self.kills.iter())
+                .any(|it| (at..=at + UNWRITTEN).contains(it) && it - end <= LOST_AGE_MAX)
+        };
+        // Each revision may page if no earlier one has left a result.
         let revisions = searches[&end].iter().copied();
-        let result = (revisions.clone().map(answered)).find(|it| !was_deferred && is_written(it));
-        // Two owners may each evaluate it first, before either has read what the other writes.
-        let is_first = |revision: usize| result.is_none_or(|it| answered(revision) <= it + 1);
+        let last = revisions.clone().find(|&it| !was_deferred && !is_lost(it));
         revisions
-            .filter(|&it| is_first(it) || is_newest(it))
+            .filter(|&it| last.is_none_or(|last| it <= last) || is_newest(it))
             .map(|it| self.limits[it])
             .collect()
     }

@@ -447,3 +447,57 @@ async fn a_group_that_gains_rows_in_one_closed_window_pages_in_no_other() {
     world.until(500).await;
     assert_eq!(world.heard(), [""; 0]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_edit_between_a_kill_and_the_takeover_pages_for_no_old_burst() {
+    for (before, killed) in lenient_rules()
+        .into_iter()
+        .cartesian_product([141, 190, 255])
+    {
+        // Where the bucket takes no result, the node's disk or the next node in line has it.
+        for (is_full, nodes, next) in [
+            (false, &["a"][..], "b"),
+            (true, &["a"], "a"),
+            (true, &["a", "b"], "a"),
+            (true, &["a", "b"], "b"),
+        ] {
+            let world = World::new(&[("cart", 80..90)]);
+            world.save("busy", before.clone()).await;
+            let mut nodes = Vec::from_iter(nodes.iter().map(|it| (*it, world.start(it))));
+            world.at(50, |it| it.bucket_is_full = is_full).await;
+            world.until(killed).await;
+            let has_survivor = nodes.len() > 1;
+            nodes.retain(|it| has_survivor && it.0 == next);
+            world.conditions.lock().bucket_is_full = false;
+            world.save("busy", STRICT.parse().unwrap()).await;
+            let _node = (!has_survivor).then(|| world.start(next));
+            world.until(400).await;
+            assert_eq!(world.heard(), [""; 0], "{before} {killed} {is_full} {next}");
+            assert_eq!(world.status().await["state"], "ok");
+        }
+    }
+}
+
+/// The next owner finds the same bucket in both histories. The burst of the first must page, since nobody has looked
+/// at it.
+#[tokio::test(start_paused = true)]
+async fn a_window_whose_result_nothing_has_kept_counts_as_missed() {
+    let mut states = Vec::new();
+    for killed in [55, 200] {
+        let world = World::new(&[("cart", 80..90)]);
+        world.save("busy", json!({ "above": 100 })).await;
+        let node = world.start("a");
+        world.at(55, |it| it.bucket_is_full = true).await;
+        world.until(killed).await;
+        drop(node);
+        world.at(200, |it| it.bucket_is_full = false).await;
+        let paths = objects::list(&world.bucket).await.unwrap().into_keys();
+        let state = objects::read(&world.bucket, &paths.exactly_one().unwrap()).await;
+        states.push(state.unwrap().unwrap().1);
+        world.save("busy", STRICT.parse().unwrap()).await;
+        let _node = world.start("b");
+        world.until(300).await;
+        assert_eq!(world.heard(), ["firing busy cart", "resolved busy cart"]);
+    }
+    assert_eq!(states[0], states[1]);
+}

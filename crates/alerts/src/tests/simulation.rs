@@ -2,6 +2,9 @@
 //!
 //! At rest, each receiver has heard every firing that the model has, and no other. Each start, value and end
 //! is one that the model's lines bear out, and its last word is the model's.
+//!
+//! Each seed also runs with edits of every rule's query. Those close the past, so a firing may then go unheard if
+//! it needs late lines.
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
@@ -34,7 +37,16 @@ const SEEDS_OF_BUGS: [u64; 34] = [
 fn receivers_hear_what_a_plain_model_has() {
     let failed = (seeds().chain(SEEDS_OF_BUGS))
         .cartesian_product([false, true])
-        .filter(|&(seed, has_pauses)| fails(simulate(seed, has_pauses)))
+        .filter(|&(seed, has_pauses)| fails(simulate(seed, has_pauses, false)))
+        .collect_vec();
+    assert!(failed.is_empty(), "seeds {failed:?}");
+}
+
+#[test]
+fn so_they_do_while_every_rules_query_is_edited() {
+    let failed = (seeds().chain(SEEDS_OF_BUGS))
+        .cartesian_product([false, true])
+        .filter(|&(seed, has_pauses)| fails(simulate(seed, has_pauses, true)))
         .collect_vec();
     assert!(failed.is_empty(), "seeds {failed:?}");
 }
@@ -54,7 +66,7 @@ pub fn fails(simulation: impl Future<Output = ()>) -> bool {
     std::panic::catch_unwind(run).is_err()
 }
 
-async fn simulate(seed: u64, has_pauses: bool) {
+async fn simulate(seed: u64, has_pauses: bool, edits_queries: bool) {
     let dice = &mut SmallRng::seed_from_u64(seed);
     let world = World::new(&[
         ("steady", -99..9999),
@@ -78,7 +90,7 @@ async fn simulate(seed: u64, has_pauses: bool) {
     }
     let is_upgraded = dice.random();
     for rule in 0..=RULES.len() {
-        save(&world, rule, dice).await;
+        save(&world, rule, edits_queries, dice).await;
     }
     let mut nodes = NODES.map(|it| Some(world.start(it)));
     world.until(30).await;
@@ -97,7 +109,10 @@ async fn simulate(seed: u64, has_pauses: bool) {
             0 => nodes[node] = None,
             1 if let Some(running) = nodes[node].take() => running.stop().await,
             1..=3 => _ = nodes[node].get_or_insert_with(|| world.start(NODES[node])),
-            4 | 5 => save(&world, dice.random_range(0..=RULES.len()), dice).await,
+            4 | 5 => {
+                let rule = dice.random_range(0..=RULES.len());
+                save(&world, rule, edits_queries, dice).await;
+            }
             _ => change_conditions(&mut world.conditions.lock(), NODES[node], dice),
         }
     }
@@ -106,7 +121,7 @@ async fn simulate(seed: u64, has_pauses: bool) {
         node.get_or_insert_with(|| world.start(address));
     }
     world.until(END as u64).await;
-    check_firings(&world, seed);
+    check_firings(&world, seed, edits_queries);
     check_last_words(&world, seed).await;
 }
 
@@ -122,7 +137,7 @@ async fn pause_nodes(world: Arc<World>, mut dice: SmallRng) {
 }
 
 /// Saves one of [`RULES`], or after those a rule for silence, with changes that leave its firings as they are.
-async fn save(world: &Arc<World>, rule: usize, dice: &mut SmallRng) {
+async fn save(world: &Arc<World>, rule: usize, edits_queries: bool, dice: &mut SmallRng) {
     let (name, mut rule) = match RULES.get(rule) {
         Some((name, every, hold)) => (
             *name,
@@ -135,8 +150,11 @@ async fn save(world: &Arc<World>, rule: usize, dice: &mut SmallRng) {
         json!({ "team": if name == "twin" { dice.random_range(0..2) } else { 0 }.to_string() });
     let variant = dice.random_range(0..3);
     let filter = if name == "quiet" { "service:dead " } else { "" };
-    // An edit of the condition would close the past, for which `edit_simulation` has the model. No row is late here.
-    let other = if name == "quiet" { variant } else { 0 };
+    let other = if edits_queries || name == "quiet" {
+        variant
+    } else {
+        0
+    };
     rule["query"] = format!("{filter}-service:other{other} | stats count() by service").into();
     rule["delay"] = format!("{}s", 10 - 3 * variant).into();
     world.save(name, rule).await;
@@ -156,9 +174,10 @@ fn change_conditions(it: &mut Conditions, node: &str, dice: &mut SmallRng) {
     }
 }
 
-/// The seconds in which a rule fires for a service, if it has every line in time.
-fn model(world: &World, service: &str, every: i64, hold: i64) -> Vec<Range<i64>> {
-    let is_above = |end: &i64| world.counts(end - 30..*end, END).get(service) > Some(&LIMIT);
+/// The seconds in which a rule fires for a service, if each window has the lines that are stored up to `wait` seconds
+/// after its end.
+fn model(world: &World, service: &str, every: i64, hold: i64, wait: i64) -> Vec<Range<i64>> {
+    let is_above = |end: &i64| world.counts(end - 30..*end, end + wait).get(service) > Some(&LIMIT);
     let runs = (-every..END - 60)
         .step_by(every as usize)
         .chunk_by(is_above);
@@ -228,20 +247,21 @@ fn is_managed(world: &World, periods: &[Range<Nanos>], start: &Value) -> bool {
     })
 }
 
-fn check_firings(world: &World, seed: u64) {
+fn check_firings(world: &World, seed: u64, edits_queries: bool) {
     let (notices, managed) = (world.notices(), world.managed_periods());
     for ((name, every, hold), service) in RULES.into_iter().cartesian_product(SERVICES) {
         let is_own = |labels: &Value| labels["alertname"] == name && labels["service"] == service;
         let own = || notices.iter().filter(|it| is_own(&it["labels"]));
         let starts = own().filter(|it| it["status"] == "firing");
         let starts = starts.into_group_map_by(|it| second(&it["startsAt"]));
-        let expected = model(world, service, every, hold);
+        let expected = model(world, service, every, hold, END);
         let context = format!(
             "seed {seed}, {name} {service}: {:?} for {expected:?}",
             starts.keys()
         );
         own().for_each(|it| check_notice(world, it, every, &expected, &context));
-        for firing in &expected {
+        let wait = if edits_queries { 0 } else { END };
+        for firing in &model(world, service, every, hold, wait) {
             let spans_it = |it: &Value| {
                 let start = second(&it["startsAt"]);
                 starts.contains_key(&start)
@@ -251,27 +271,16 @@ fn check_firings(world: &World, seed: u64) {
             assert!(
                 starts.keys().any(|it| firing.contains(it))
                     || own().filter(|it| it["status"] == "resolved").any(spans_it),
-                "missed: {context}"
+                "missed {firing:?}: {context}"
             );
         }
-        let is_held = |start: &i64| {
-            starts[start].iter().any(|it| {
+        for (second, starts) in &starts {
+            let is_held = |it: &&Value| {
                 (managed.get(&it["labels"])).is_some_and(|periods| is_managed(world, periods, it))
-            })
-        };
-        for start in starts.keys() {
-            // Two owners may give one alert two starts, and Alertmanager shows only the earlier.
-            let firing = expected.iter().find(|it| it.contains(start)).unwrap();
-            let covers_it = |end: &Value| {
-                let earlier = second(&end["startsAt"]);
-                (firing.start..*start).contains(&earlier)
-                    && *start < second(&end["endsAt"])
-                    && starts.contains_key(&earlier)
-                    && is_held(&earlier)
             };
             assert!(
-                is_held(start) || own().filter(|it| it["status"] == "resolved").any(covers_it),
-                "not managed {start}: {context}"
+                starts.iter().any(is_held),
+                "not managed {second}: {context}"
             );
         }
     }

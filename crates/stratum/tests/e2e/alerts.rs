@@ -128,12 +128,7 @@ async fn a_rule_fires_for_the_sick_service_alone_and_resolves_while_nodes_die() 
     let state = async || get(bed.client(2), "/api/v1/alerts").await["rules"][0]["state"].take();
     eventually("every node shows it", state, |it| it == "firing").await;
     bed.cluster.kill_all();
-    let renewed_at = async || manager.until_firing(&["pay"]).await[0]["updatedAt"].take();
-    let before = renewed_at().await;
     bed.cluster.start_stopped().await.unwrap();
-    eventually("it is renewed", renewed_at, |it| *it != before).await;
-    // The kill may have lost the receipt of its start. One that ends as that is confirmed is held for six minutes.
-    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
     log_lines(&bed, "pay", 9, 100).await;
     manager.until_firing(&[]).await;
 }
