@@ -45,6 +45,9 @@ pub struct Alert {
     /// It was raised in this copy and has never been written, so no receiver can have heard of it from here.
     #[serde(skip)]
     pub is_unsent: bool,
+    /// It was raised in this copy. Of any other, a receiver may have the start without a receipt to show it.
+    #[serde(skip)]
+    pub is_own: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
@@ -105,6 +108,7 @@ impl Alert {
             summary: format!("cannot be evaluated: {why}"),
             link: "/alerts".into(),
             began: at,
+            is_own: true,
             durability: Durability::Unwritten,
             ..Self::default()
         }
@@ -131,6 +135,7 @@ impl Alert {
             measured: Some(rule.window_ending(at)),
             is_unsent: true,
             began: at,
+            is_own: true,
             durability: Durability::Unwritten,
             ..Self::default()
         }

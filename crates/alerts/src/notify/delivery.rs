@@ -1,6 +1,10 @@
 //! Sends each receiver the difference between a shard's alerts and what it has confirmed.
+//!
+//! An owner that is killed just after it has sent a start takes the receipt with it. The state is then the same as if
+//! the start had never been sent, but Alertmanager must hold a late alert and not one that it had on time. So the next
+//! owner asks it first.
 
-use std::time::Duration;
+use std::{collections::HashMap, time::Duration};
 
 use object_store::path::Path;
 use stratum_model::Nanos;
@@ -35,10 +39,13 @@ pub async fn keep_delivering(
     let (mut renewal, mut stuck) = (Instant::now(), drain::Stuck::default());
     // While it sends, it does not see when an alert ends.
     let mut busy_since = Some(0);
+    // Since it last sent anything.
+    let mut has_asked = false;
     loop {
         written.mark_unchanged();
         let (renews, mut is_holding) = (renewal <= Instant::now(), false);
         let (mut notices, mut backlog, now) = (Vec::new(), None, context.node.now());
+        let mut doubtful = Vec::new();
         if let (mut held, Some(now)) = (shard.held.lock(), now)
             && held.assignment.is_some()
         {
@@ -48,6 +55,8 @@ pub async fn keep_delivering(
                 notices.extend(match receiver.kind {
                     ReceiverKind::Webhook => owed_to_webhook(rule, &key),
                     ReceiverKind::Alertmanager => {
+                        let is_doubtful = |it: &&Alert| !it.is_own && it.receipt(&key).is_none();
+                        doubtful.extend(rule.alerts().filter(is_doubtful).cloned());
                         owed_to_alertmanager(rule, &key, renews, looked, now)
                     }
                 });
@@ -80,6 +89,16 @@ pub async fn keep_delivering(
             continue;
         }
         busy_since = busy_since.or(now);
+        if !doubtful.is_empty() && !has_asked {
+            if recover_receipts(context, notifier, shard, receiver, &doubtful).await {
+                // As with the receipts that were stored, it is not known since when those alerts have been over.
+                busy_since = Some(0);
+            }
+            // The notices may be out of date by now.
+            has_asked = true;
+            continue;
+        }
+        has_asked = false;
         let sent = match (&backlog, now.unwrap_or_default()) {
             (Some(path), now) => {
                 drain::send(context, notifier, shard, receiver, path, &mut stuck, now).await
@@ -101,6 +120,33 @@ pub async fn keep_delivering(
             }
         }
     }
+}
+
+/// Gives the `doubtful` alerts that an Alertmanager has their receipts. Returns whether it has any.
+async fn recover_receipts(
+    context: &Context,
+    notifier: &Notifier,
+    shard: &Shard,
+    receiver: &Receiver,
+    doubtful: &[Alert],
+) -> bool {
+    let found = notifier
+        .received_at(receiver, &shard.tenant, doubtful)
+        .await;
+    let Some((found, now)) = found.filter(|it| !it.is_empty()).zip(context.node.now()) else {
+        return false;
+    };
+    let times =
+        HashMap::<_, _>::from_iter(found.iter().map(|(it, at)| ((&it.rule, it.key()), *at)));
+    let (mut held, key) = (shard.held.lock(), receiver.key());
+    for alert in held.state.alerts_mut() {
+        if let Some(at) = times.get(&(&alert.rule, alert.key())).copied() {
+            alert.confirm(&key, at.min(now));
+        }
+    }
+    held.touch();
+    shard.changed.notify_one();
+    true
 }
 
 async fn send(

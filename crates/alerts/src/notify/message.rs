@@ -62,7 +62,7 @@ impl Wording<'_> {
         json!({ "text": lines.join("\n"), "alerts": Vec::from_iter(changes.iter().map(with_status)) })
     }
 
-    fn labels(&self, alert: &Alert) -> Labels {
+    pub fn labels(&self, alert: &Alert) -> Labels {
         let own = match alert.cause {
             Cause::Condition => vec![("alertname", &*alert.rule)],
             Cause::Failure => vec![("alertname", FAILURE_NAME), ("rule", &alert.rule)],

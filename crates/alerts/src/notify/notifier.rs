@@ -1,12 +1,15 @@
 //! Posts notifications to the addresses that the operator has given.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
 use itertools::Itertools;
 use reqwest::{StatusCode, Url, redirect};
+use serde::Deserialize;
 use serde_json::Value;
-use stratum_model::{MINUTE, Nanos, Tenant};
+use stratum_model::{MINUTE, Nanos, SECOND, Tenant};
+use stratum_saved::Labels;
+use stratum_search::parse_time;
 
 use super::message::Wording;
 use crate::eval::alert::Alert;
@@ -15,6 +18,8 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 const ALERTS_PER_REQUEST_MAX: usize = 500;
 /// Half of what nginx takes by default.
 const REQUEST_BYTES_MAX: usize = 512 << 10;
+/// Of Alertmanager's list of one tenant's alerts. That is about 15,000 of them.
+const LIST_BYTES_MAX: usize = 16 << 20;
 /// Alertmanager resolves an alert that has not been renewed for so long.
 const ALERT_LIFETIME: Nanos = 10 * MINUTE;
 const ALERTMANAGER_PATH: &str = "/api/v2/alerts";
@@ -39,16 +44,38 @@ impl Receiver {
     pub(crate) fn key(&self) -> String {
         blake3::hash(format!("{:?} {}", self.kind, self.url).as_bytes()).to_hex()[..8].to_owned()
     }
+
+    /// Where an Alertmanager takes alerts, and lists them.
+    fn alerts_url(&self) -> Url {
+        let base = self.url.path().trim_end_matches('/');
+        let mut url = self.url.clone();
+        url.set_path(&[base.trim_end_matches(ALERTMANAGER_PATH), ALERTMANAGER_PATH].concat());
+        url
+    }
 }
 
 pub(crate) type Post =
     Arc<dyn Fn(Url, Value) -> BoxFuture<'static, Result<StatusCode, String>> + Send + Sync>;
+
+/// Gives the body of a successful reply.
+pub(crate) type Get = Arc<dyn Fn(Url) -> BoxFuture<'static, Option<Vec<u8>>> + Send + Sync>;
+
+/// An alert that fires in Alertmanager.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Listed {
+    labels: Labels,
+    starts_at: String,
+    /// When it was last sent there.
+    updated_at: String,
+}
 
 pub struct Notifier {
     pub(crate) receivers: Vec<Receiver>,
     /// Of the web UI, for links.
     pub(crate) site: String,
     pub(crate) post: Post,
+    pub(crate) get: Get,
 }
 
 impl Notifier {
@@ -61,6 +88,18 @@ impl Notifier {
             true => client.build()?,
             false => client.tls_certs_only([]).build()?,
         };
+        let reader = client.clone();
+        let get: Get = Arc::new(move |url| {
+            let sending = reader.get(url).send();
+            Box::pin(async move {
+                let mut reply = sending.await.ok()?.error_for_status().ok()?;
+                let mut body = Vec::new();
+                while let Some(chunk) = reply.chunk().await.ok()? {
+                    (body.len() < LIST_BYTES_MAX).then(|| body.extend(chunk))?;
+                }
+                Some(body)
+            })
+        });
         let post: Post = Arc::new(move |url, body| {
             let sending = client.post(url).json(&body).send();
             Box::pin(async move {
@@ -72,6 +111,7 @@ impl Notifier {
             receivers,
             site: site.trim_end_matches('/').to_owned(),
             post,
+            get,
         })
     }
 
@@ -81,6 +121,30 @@ impl Notifier {
 
     pub(crate) fn keys(&self) -> Vec<String> {
         self.receivers.iter().map(Receiver::key).collect()
+    }
+
+    /// Those of the `alerts` that fire in an Alertmanager, each with the time at which it last got them. `None` if it
+    /// does not say.
+    pub(crate) async fn received_at<'a>(
+        &self,
+        receiver: &Receiver,
+        tenant: &Tenant,
+        alerts: &'a [Alert],
+    ) -> Option<Vec<(&'a Alert, Nanos)>> {
+        let (mut url, site) = (receiver.alerts_url(), &self.site);
+        (url.query_pairs_mut()).append_pair("filter", &format!("tenant=\"{tenant}\""));
+        let listed: Vec<Listed> = serde_json::from_slice(&(self.get)(url).await?).ok()?;
+        // It cuts times to the millisecond, so starts are compared by their second.
+        let times = HashMap::<_, _>::from_iter(listed.into_iter().filter_map(|it| {
+            let key = (it.labels, parse_time(&it.starts_at, 0)? / SECOND);
+            Some((key, parse_time(&it.updated_at, 0)?))
+        }));
+        let key = |it: &Alert| (Wording { tenant, site }.labels(it), it.began / SECOND);
+        Some(Vec::from_iter(
+            alerts
+                .iter()
+                .filter_map(|it| Some((it, *times.get(&key(it))?))),
+        ))
     }
 
     /// Sends as many of the `notices` as the receiver takes in one request, and returns how many that were.
@@ -118,17 +182,12 @@ impl Notifier {
         notices: &[Alert],
         now: Nanos,
     ) -> (Url, Value) {
-        let (mut url, site) = (receiver.url.clone(), &self.site);
+        let site = &self.site;
         let wording = Wording { tenant, site };
         if receiver.kind == ReceiverKind::Webhook {
-            return (url, wording.webhook(notices));
+            return (receiver.url.clone(), wording.webhook(notices));
         }
-        let base = url
-            .path()
-            .trim_end_matches('/')
-            .trim_end_matches(ALERTMANAGER_PATH);
-        url.set_path(&[base, ALERTMANAGER_PATH].concat());
         let alert = |it| wording.alert(it, it.ended.or(Some(now + ALERT_LIFETIME)));
-        (url, notices.iter().map(alert).collect())
+        (receiver.alerts_url(), notices.iter().map(alert).collect())
     }
 }

@@ -14,7 +14,7 @@ use futures::future::join_all;
 use itertools::Itertools;
 use object_store::path::Path;
 use parking_lot::Mutex;
-use stratum_model::{Nanos, Signal, Tenant};
+use stratum_model::{Nanos, Tenant};
 use stratum_saved::Library;
 use tokio::{
     sync::{Notify, watch},
@@ -167,14 +167,6 @@ pub async fn run(
             );
             note_arrivals(&*node, members.iter().flat_map(|it| it.iter()));
             shared.forget_old();
-            let shards = Vec::from_iter(control.shards.lock().values().cloned());
-            for shards in shards.chunk_by(|a, b| a.tenant == b.tenant) {
-                let purges = Signal::ALL.map(|it| node.purged(&shards[0].tenant, it));
-                let last = purges.iter().flatten().map(|it| it.asked_at).max();
-                shards
-                    .iter()
-                    .for_each(|it| it.note_purge(last.unwrap_or(0)));
-            }
         }
     };
     stop.run_until_cancelled(async { tokio::join!(looking, noting) })

@@ -3,7 +3,6 @@
 use std::{
     collections::{BTreeSet, HashSet},
     sync::Arc,
-    time::Duration,
 };
 
 use object_store::path::Path;
@@ -29,13 +28,6 @@ use crate::{
     quota::Quota,
 };
 
-/// An unchanged state is written after so many evaluations, which a new owner then repeats, or after so long.
-const UNWRITTEN_WINDOWS_MAX: u32 = 20;
-const UNWRITTEN_TIME_MAX: Duration = Duration::from_mins(5);
-/// For so long after another node has written an owner's state, the owner writes often. That shows a node which is
-/// cut off from it that the rules are being evaluated, so that it does not raise their failures again and again.
-const RIVALRY_TIME: Duration = Duration::from_mins(5);
-const RIVALRY_WRITE_PERIOD: Duration = Duration::from_secs(2);
 /// For so long, alerts that have ended are kept for a receiver that an earlier owner had and this one lacks.
 const ABSENCE_MAX: Nanos = HOUR;
 /// The same, if this owner has none at all.
@@ -76,14 +68,11 @@ pub struct Held {
     pub waiting_since: Option<Instant>,
     /// The bucket's copy may have changed since.
     pub must_read: bool,
-    /// When it is to be written, if it has anything that the bucket lacks.
-    pub write_at: Option<Instant>,
+    /// It has something that the bucket lacks.
+    pub must_write: bool,
     pub is_being_written: bool,
     /// When another copy last brought other rules or revisions. No earlier listing may overrule those.
     revised_at: Option<Instant>,
-    pub rivalled_at: Option<Instant>,
-    /// When its tenant's last purge was asked for, once that has been looked up.
-    purged_at: Option<Nanos>,
     /// The objects into which refused alerts have been moved, and that have yet to be sent.
     pub backlogs: BTreeSet<Path>,
     /// Since the writer last looked, the refused alerts have taken over half of their memory.
@@ -124,11 +113,9 @@ impl Shard {
             is_loaded: false,
             waiting_since: None,
             must_read: true,
-            write_at: None,
+            must_write: false,
             is_being_written: false,
             revised_at: None,
-            rivalled_at: None,
-            purged_at: None,
             backlogs: BTreeSet::new(),
             is_overflowing: false,
         };
@@ -167,24 +154,10 @@ impl Shard {
         self.changed.notify_one();
     }
 
-    /// A new purge has the state written. A new owner could otherwise not know that the last windows were evaluated
-    /// while they still had their rows.
-    pub fn note_purge(&self, asked_at: Nanos) {
-        let mut held = self.held.lock();
-        let is_new = held
-            .purged_at
-            .replace(asked_at)
-            .is_some_and(|it| it < asked_at);
-        if is_new && held.write_at.is_some() {
-            held.touch();
-            self.changed.notify_one();
-        }
-    }
-
     /// It is another node's, and the bucket has all of it.
     pub fn is_handed_over(&self) -> bool {
         let held = self.held.lock();
-        held.assignment.is_none() && held.write_at.is_none() && !held.is_being_written
+        held.assignment.is_none() && !held.must_write && !held.is_being_written
     }
 
     /// Takes in a copy from a peer or from this node's disk.
@@ -218,12 +191,7 @@ impl Held {
     /// Something has changed that a new owner, or the API, should know of.
     pub fn touch(&mut self) {
         self.stamp.changes += 1;
-        self.write_within(Duration::ZERO);
-    }
-
-    pub fn write_within(&mut self, time: Duration) {
-        let at = Instant::now() + time;
-        self.write_at = Some(self.write_at.map_or(at, |it| it.min(at)));
+        self.must_write = true;
     }
 
     /// Notes why the `receiver` did not confirm the last request, or that it did. Returns whether that is news.
@@ -410,19 +378,15 @@ impl Member {
         if !(is_ready && held.assignment.is_some() && state.is_of(&self.rule)) {
             return None;
         }
-        let (evaluated, write_at) = (state.evaluated, held.write_at);
+        let progress = |it: &RuleState| (it.evaluated, it.deferred.clone());
+        let (before, stamp) = (progress(state), held.stamp);
         let outcome = held.change(&self.rule.name, change);
-        if held.state.rules[&self.rule.name].evaluated != evaluated {
-            let every = Duration::from_nanos(self.rule.every().unsigned_abs());
-            match held
-                .rivalled_at
-                .is_some_and(|it| it.elapsed() < RIVALRY_TIME)
-            {
-                true => held.write_within(RIVALRY_WRITE_PERIOD),
-                false => held.write_within(UNWRITTEN_TIME_MAX.min(UNWRITTEN_WINDOWS_MAX * every)),
-            }
+        // Even a result that changes nothing is written. The next owner would otherwise take its window for a missed
+        // one, to which an edit applies.
+        if progress(&held.state.rules[&self.rule.name]) != before {
+            held.touch();
         }
-        if held.write_at != write_at {
+        if held.stamp != stamp {
             self.shard.changed.notify_one();
         }
         Some(outcome)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use object_store::UpdateVersion;
 use stratum_model::Nanos;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use super::{
     level_1::decode,
@@ -44,7 +44,7 @@ pub async fn keep_written(context: &Context, shard: &Shard, mut is_on_disk: bool
         let unwritten = {
             let mut held = shard.held.lock();
             if std::mem::take(&mut held.is_being_written) && outcome.is_err() {
-                held.write_within(Duration::ZERO);
+                held.must_write = true;
             }
             held.must_read |= outcome.is_err();
             held.tidy(receivers, now);
@@ -73,14 +73,9 @@ pub async fn keep_written(context: &Context, shard: &Shard, mut is_on_disk: bool
             }
         }
 
-        if outcome.unwrap_or(true) {
-            sleep(WRITE_PAUSE).await;
-            continue;
-        }
-        let write_at = shard.held.lock().write_at;
-        match write_at {
-            Some(at) => _ = timeout_at(at, shard.changed.notified()).await,
-            None => shard.changed.notified().await,
+        match outcome {
+            Ok(false) => shard.changed.notified().await,
+            _ => sleep(WRITE_PAUSE).await,
         }
     }
 }
@@ -127,8 +122,7 @@ impl Writer<'_> {
                     held.reconcile(tenant, assignment, self.context, now);
                 }
                 read?;
-                held.is_being_written |=
-                    held.write_at.take_if(|it| *it <= Instant::now()).is_some();
+                held.is_being_written |= std::mem::take(&mut held.must_write);
                 if !held.is_being_written {
                     return Ok(false);
                 }
@@ -169,7 +163,6 @@ impl Writer<'_> {
                 state.stamp != Some(held.stamp)
             }
             Some(state) => {
-                held.rivalled_at = held.is_loaded.then(Instant::now);
                 let is_useless = state.rules.is_empty()
                     && (held.assignment.as_ref()).is_some_and(|it| it.listed_at.is_some());
                 held.merge(state, now).has_more || is_useless

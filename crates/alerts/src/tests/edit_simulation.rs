@@ -30,7 +30,7 @@ const SEEDS_OF_BUGS: [u64; 5] = [134, 178, 677, 1535, 1837];
 
 #[test]
 fn a_window_pages_only_by_the_condition_that_first_evaluated_it() {
-    let seeds = seeds().chain(SEEDS_OF_BUGS);
+    let seeds = seeds(&SEEDS_OF_BUGS);
     let failed = seeds.filter(|&it| fails(simulate(it))).collect_vec();
     assert!(failed.is_empty(), "seeds {failed:?}");
 }

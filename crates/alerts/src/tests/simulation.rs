@@ -35,7 +35,7 @@ const SEEDS_OF_BUGS: [u64; 34] = [
 
 #[test]
 fn receivers_hear_what_a_plain_model_has() {
-    let failed = (seeds().chain(SEEDS_OF_BUGS))
+    let failed = seeds(&SEEDS_OF_BUGS)
         .cartesian_product([false, true])
         .filter(|&(seed, has_pauses)| fails(simulate(seed, has_pauses, false)))
         .collect_vec();
@@ -44,18 +44,20 @@ fn receivers_hear_what_a_plain_model_has() {
 
 #[test]
 fn so_they_do_while_every_rules_query_is_edited() {
-    let failed = (seeds().chain(SEEDS_OF_BUGS))
+    let failed = seeds(&SEEDS_OF_BUGS)
         .cartesian_product([false, true])
         .filter(|&(seed, has_pauses)| fails(simulate(seed, has_pauses, true)))
         .collect_vec();
     assert!(failed.is_empty(), "seeds {failed:?}");
 }
 
-/// `STRATUM_SEEDS=100..900` asks for others.
-pub fn seeds() -> Range<u64> {
-    let seeds = std::env::var("STRATUM_SEEDS").unwrap_or("0..60".into());
+/// The first sixty and those `of_bugs`. `STRATUM_SEEDS=100..900` asks for others instead.
+pub fn seeds(of_bugs: &[u64]) -> impl Iterator<Item = u64> {
+    let Ok(seeds) = std::env::var("STRATUM_SEEDS") else {
+        return (0..60).chain(of_bugs.to_vec());
+    };
     let (first, end) = seeds.split_once("..").unwrap();
-    first.parse().unwrap()..end.parse().unwrap()
+    (first.parse().unwrap()..end.parse().unwrap()).chain(Vec::new())
 }
 
 /// Runs it on a paused clock of its own.
@@ -261,7 +263,9 @@ fn check_firings(world: &World, seed: u64, edits_queries: bool) {
         );
         own().for_each(|it| check_notice(world, it, every, &expected, &context));
         let wait = if edits_queries { 0 } else { END };
-        for firing in &model(world, service, every, hold, wait) {
+        let due = model(world, service, every, hold, wait);
+        let is_due = |firing: &&Range<i64>| due.iter().any(|it| firing.contains(&it.start));
+        for firing in expected.iter().filter(is_due) {
             let spans_it = |it: &Value| {
                 let start = second(&it["startsAt"]);
                 starts.contains_key(&start)

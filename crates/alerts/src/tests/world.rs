@@ -16,7 +16,7 @@ use stratum_model::{
     DAY, Expiry, Nanos, SECOND, Selector, ServiceRange, Signal, Tenant, TimeRange, nanos,
 };
 use stratum_saved::{Expected, Kind, Library, id_of};
-use stratum_search::{Trend, parse_time};
+use stratum_search::{Trend, format_time, parse_time};
 use stratum_store::faulty::FaultyStore;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
@@ -464,7 +464,17 @@ impl World {
             url: url.parse().unwrap(),
         };
         let (world, sender) = (self.clone(), address.to_owned());
+        let (asked, asker) = (self.clone(), address.to_owned());
         let notifier = Notifier {
+            get: Arc::new(move |_| {
+                let (world, asker) = (asked.clone(), asker.clone());
+                Box::pin(async move {
+                    world.resumed(&asker).await;
+                    let list = world.list_alerts().await;
+                    world.resumed(&asker).await;
+                    list
+                })
+            }),
             receivers: urls.iter().map(receiver).collect(),
             site: "http://stratum.test".into(),
             post: Arc::new(move |url, body| {
@@ -509,6 +519,27 @@ impl World {
         (!conditions.replies_are_lost)
             .then_some(StatusCode::OK)
             .ok_or("no reply".into())
+    }
+
+    /// As Alertmanager, which keeps the earliest start of an alert that fires on.
+    async fn list_alerts(&self) -> Option<Vec<u8>> {
+        let (conditions, mut all) = (self.conditions.lock().clone(), HashMap::<_, Value>::new());
+        for (_, at, body) in self.received.lock().iter() {
+            for mut alert in body.as_array().into_iter().flatten().cloned() {
+                let old = (all.get(&alert["labels"])).filter(|it| time_of(&it["endsAt"]) > *at);
+                let starts = old
+                    .into_iter()
+                    .chain([&alert])
+                    .map(|it| time_of(&it["startsAt"]));
+                alert["startsAt"] = format_time(starts.min()?).into();
+                alert["updatedAt"] = format_time(*at).into();
+                all.insert(alert["labels"].clone(), alert);
+            }
+        }
+        all.retain(|_, it| time_of(&it["endsAt"]) > self.now());
+        sleep(Duration::from_millis(20 + 1000 * conditions.reply_seconds)).await;
+        (!conditions.receivers_are_down && !conditions.replies_are_lost)
+            .then(|| json!(all.into_values().collect_vec()).to_string().into())
     }
 
     /// The alerts that webhooks have heard, in order.
