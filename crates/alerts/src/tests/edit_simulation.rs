@@ -42,6 +42,8 @@ struct Model {
     hold: i64,
     /// Of each revision.
     limits: Vec<i64>,
+    /// The second at which each was saved.
+    saved: Vec<i64>,
     /// The seconds at which a node was killed.
     kills: Vec<i64>,
 }
@@ -59,6 +61,7 @@ async fn simulate(seed: u64) {
         world: world.clone(),
         hold: *[0, 0, 20].choose(dice).unwrap(),
         limits: Vec::new(),
+        saved: Vec::new(),
         kills: Vec::new(),
     };
     model.edit(dice).await;
@@ -135,6 +138,7 @@ impl Model {
         let query = format!("-service:steady -service:r{revision} | stats count() by service");
         let rule = json!({ "query": query, "above": limit, "for": format!("{}s", self.hold) });
         self.limits.push(limit);
+        self.saved.push(self.world.second());
         self.world.save("busy", rule).await;
     }
 
@@ -182,18 +186,23 @@ impl Model {
             let first = questions.iter().position(|it| {
                 it.to == ORIGIN + end * SECOND && it.query.contains(&format!(":r{revision} "))
             });
-            seconds[first.unwrap()]
+            seconds[first.unwrap()].clone()
         };
         let is_lost = |revision: usize| {
-            let at = answered(revision);
+            let (at, _) = answered(revision);
             (self.kills.iter())
                 .any(|it| (at..=at + UNWRITTEN).contains(it) && it - end <= LOST_AGE_MAX)
         };
         // Each revision may page if no earlier one has left a result.
         let revisions = searches[&end].iter().copied();
         let last = revisions.clone().find(|&it| !was_deferred && !is_lost(it));
+        // One owner may not know yet of an edit that another has. The other cannot know of a result that is unwritten.
+        let is_rival = |first: usize, revision: usize| {
+            let ((at, node), (later, rival)) = (answered(first), answered(revision));
+            self.saved[revision] <= at && later <= at + 1 && rival != node
+        };
         revisions
-            .filter(|&it| last.is_none_or(|last| it <= last) || is_newest(it))
+            .filter(|&it| last.is_none_or(|last| it <= last || is_rival(last, it)) || is_newest(it))
             .map(|it| self.limits[it])
             .collect()
     }

@@ -278,12 +278,28 @@ fn check_firings(world: &World, seed: u64, edits_queries: bool) {
                 "missed {firing:?}: {context}"
             );
         }
-        for (second, starts) in &starts {
-            let is_held = |it: &&Value| {
-                (managed.get(&it["labels"])).is_some_and(|periods| is_managed(world, periods, it))
+        let is_held = |it: &&Value| {
+            (managed.get(&it["labels"])).is_some_and(|periods| is_managed(world, periods, it))
+        };
+        // Two owners may give one alert two starts. Their merge keeps the earlier, as Alertmanager would if it got both.
+        // The later then never gets an end of its own.
+        let is_merged = |later: &&Value| {
+            let start = second(&later["startsAt"]);
+            let firing = expected.iter().find(|it| it.contains(&start)).unwrap();
+            let ends =
+                own().filter(|it| it["status"] == "resolved" && it["labels"] == later["labels"]);
+            let mut spans = ends.map(|it| second(&it["startsAt"])..second(&it["endsAt"]));
+            let is_earlier_held = |earlier: i64| {
+                let mut all = starts.get(&earlier).into_iter().flatten();
+                firing.contains(&earlier)
+                    && all.any(|it| it["labels"] == later["labels"] && is_held(it))
             };
+            spans.clone().all(|it| it.start != start)
+                && spans.any(|it| it.contains(&start) && is_earlier_held(it.start))
+        };
+        for (second, starts) in &starts {
             assert!(
-                starts.iter().any(is_held),
+                starts.iter().any(|it| is_held(it) || is_merged(it)),
                 "not managed {second}: {context}"
             );
         }

@@ -150,9 +150,14 @@ async fn windows_that_are_too_old_after_an_outage_are_named() {
 
 #[tokio::test(start_paused = true)]
 async fn rows_that_have_expired_are_not_taken_for_silence() {
-    for (is_killed, expected) in [
-        (false, ""),
-        (true, "firing StratumRuleFailed, resolved StratumRuleFailed"),
+    for (is_killed, stopped, expected) in [
+        (false, 180, ""),
+        (true, 180, ""),
+        (
+            true,
+            20,
+            "firing StratumRuleFailed, resolved StratumRuleFailed",
+        ),
     ] {
         let world = World::new(&[("cart", -99..900)]);
         world.at(0, |it| it.retention_seconds = Some(70)).await;
@@ -160,11 +165,12 @@ async fn rows_that_have_expired_are_not_taken_for_silence() {
             .save("quiet", json!({ "no_data": true, "below": 25 }))
             .await;
         let node = world.start("a");
-        world.until(180).await;
+        world.until(stopped).await;
         match is_killed {
             true => drop(node),
             false => node.stop().await,
         }
+        world.until(180).await;
         let _node = world.start("a");
         world.until(300).await;
         assert_eq!(world.heard().join(", "), expected);

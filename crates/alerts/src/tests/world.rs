@@ -49,8 +49,8 @@ pub struct World {
     live: Mutex<BTreeMap<String, (Arc<Control>, bool)>>,
     disks: Mutex<BTreeMap<(String, String), StateCopy>>,
     pub questions: Mutex<Vec<Question>>,
-    /// The second at which each of those was answered.
-    pub answered: Mutex<Vec<i64>>,
+    /// The second at which each of those was answered, and the node that had asked.
+    pub answered: Mutex<Vec<(i64, String)>>,
     /// With the path, and the time.
     pub received: Mutex<Vec<(String, Nanos, Value)>>,
 }
@@ -220,7 +220,10 @@ impl Node for TestNode {
         }
         let key = question.query.rsplit(' ').next().unwrap().to_owned();
         self.0.questions.lock().push(question);
-        self.0.answered.lock().push(self.0.second());
+        self.0
+            .answered
+            .lock()
+            .push((self.0.second(), self.1.clone()));
         let row = |(service, count)| Row {
             keys: [Some(label_value(service))].into(),
             value: (!conditions.has_texts).then_some(count as f64),
