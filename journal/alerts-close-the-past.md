@@ -8,7 +8,7 @@ A lowered limit made every earlier burst a breach, and any reason to search such
 
 | fix | what it added | what was left |
 |---|---|---|
-| [TQ8](bugs/TQ8-an-outage-has-an-edited-rule-judge-old-windows.md) | A census of the tenant's rows at each edit | An edit within an outage; another service's log ([UA2](bugs/fixed/UA2-a-late-log-lets-an-edit-reach-back.md)) |
+| [TQ8](bugs/fixed/TQ8-an-outage-has-an-edited-rule-judge-old-windows.md) | A census of the tenant's rows at each edit | An edit within an outage; another service's log ([UA2](bugs/fixed/UA2-a-late-log-lets-an-edit-reach-back.md)) |
 | [TW8](bugs/TW8-a-relation-has-a-purge-or-an-edit-page-for-the-past.md) | A search of the snapshot before the late rows | One changed window let its group page in all ([UA3](bugs/fixed/UA3-a-changed-group-pages-in-other-windows.md)) |
 | [TE5](bugs/TE5-a-late-log-pages-for-removed-rows.md) | A search of the late rows alone | Outages, relations, and the group that has the late row |
 | [TS5](bugs/fixed/TS5-a-readable-state-has-old-windows-judged-anew.md) | The results of a provisional state, with a snapshot | States that are unreadable for ten minutes |
@@ -37,7 +37,7 @@ The first version of the change passed those 60, and failed 9 of the next 1,440.
 - **Wrong guess: the time of the edit is enough.** Deferred windows got their first result from the new condition, and were then below that floor, so their late records paged nobody. That was eight seeds, and it is what happens when someone makes a rule cheaper in an overload. The state now keeps those windows as `missed`. The same set serves a merge with a provisional state, and replaced a second one.
 - **The model was wrong twice.** It let a kill lose the results of the last 20 windows. A node writes 20 *periods* after it has evaluated, and in a catch-up that is many more windows. The model and the manual now say so. And in two of 2,000 later seeds, two owners each gave one missed window its first result within a second, by different revisions, which only a lease could prevent.
 
-That loss is what is left: such windows count as missed, and an edit before the takeover applies to them. Writing the state after each window would end it, for a PUT of each shard at each period.
+That loss is what is left: such windows count as missed, and an edit before the takeover applies to them. Writing the state after each window would end it, for a PUT of each shard at each period. [That has since been done](alerts-after-a-kill.md).
 
 A replay reads no closed window, not even for the sake of `for`. It could have used them to learn how long a group had been pending. But any late row would then have made the edit page for a wait that the old condition had seen as healthy.
 

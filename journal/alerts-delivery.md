@@ -20,7 +20,7 @@ They cost a write of the shard every 30 s for five minutes after an end, as a fi
 
 An alert that was over when Alertmanager got it was held there for a minute. That passes `group_wait` for a new group, but a group that has paged before is next sent after `group_interval`, five minutes by default. It is now held for six, like a long one, and one constant is gone. The cost is that its page resolves five minutes later.
 
-That showed an older fault. A new owner took every end that it found for that of a late alert, which had cost a minute and now cost six. We found it because the end-to-end test that kills all nodes timed out. An alert now counts as late only if its start was confirmed about when its end was due, or later. That was not the test's case, though. It killed the nodes before the receipt was written, so the start was sent again just as the alert ended, and no node can tell that from a late one. The test now waits for a renewal before it ends the alert.
+That showed an older fault. A new owner took every end that it found for that of a late alert, which had cost a minute and now cost six. We found it because the end-to-end test that kills all nodes timed out. An alert now counts as late only if its start was confirmed about when its end was due, or later. That was not the test's case, though. It killed the nodes before the receipt was written, so the start was sent again just as the alert ended, and no node can tell that from a late one. The test now waits for a renewal before it ends the alert. (A node can tell, by asking: see [alerts-after-a-kill.md](alerts-after-a-kill.md), which took the wait out.)
 
 ## VB4: templates
 

@@ -39,4 +39,4 @@ Not tried: limited keys, alerts during an outage of the bucket or beside a purge
 | Alerts' edits and purges | Weaker by design, and exact about the new rule. But `a_share_or_a_difference_that_has_lost_records_fires_and_says_so` no longer says which groups fire |
 | The alerts' simulation | **Weaker.** An earlier start may stand in for a later one, which is sound, since Alertmanager shows only one. But just one rule still has its query edited under partitions, pauses and faults of the bucket, and the model of edits has none of those |
 | The model of edits | It was loosened twice after it failed. The manual's limits state what a kill loses, and not that two owners may both be first |
-| `a_rule_fires_for_the_sick_service_alone_and_resolves_while_nodes_die` | **Not as strict.** After it failed it was given a wait, which avoids its case. If a kill loses the receipt of an alert's start, and the alert ends as that is sent again, Alertmanager resolves it six minutes late. In 0.3 it was one minute. That is open |
+| `a_rule_fires_for_the_sick_service_alone_and_resolves_while_nodes_die` | **Not as strict.** After it failed it was given a wait, which avoids its case. If a kill loses the receipt of an alert's start, and the alert ends as that is sent again, Alertmanager resolves it six minutes late. In 0.3 it was one minute. That has [since been fixed](alerts-after-a-kill.md) |

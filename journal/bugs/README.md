@@ -27,7 +27,7 @@ Found on release 0.3, or while its bugs were fixed. VA are of kinds that people 
 | [KN123](../testing-one-rule.md#what-broke) | Once ids are lost, a reordered retry doubles the timed logs of a mixed block | open; caused by a fix |
 | [KN124](fixed/KN124-a-cut-record-changes-its-neighbours-ids.md) | In a rolling upgrade, a retry beside a large record doubles logs | fixed; caused by a fix |
 | [KN125](../following-through-races.md) | The follower doubles a generation that it first sees in the middle of a rotation | fixed, with six more races |
-| [KN126](../testing-redesigns.md#the-changed-tests-read-a-second-time) | After a kill, Alertmanager can resolve an alert six minutes late | open; caused by a fix |
+| [KN126](../alerts-after-a-kill.md#kn126-a-lost-receipt) | After a kill, Alertmanager can resolve an alert six minutes late | fixed; caused by a fix |
 | [N](../testing-redesigns.md#what-broke) | A double click on Save overrules a conflict | fixed; caused by a fix |
 | [N](../testing-redesigns.md#what-broke) | A 64-bit trace id misses logs that mention it with 32 digits | fixed |
 | [VA1](../web-ui-in-an-incident.md) | Services hides a total outage among child spans | fixed; spans of one kind are counted together, and marked |
@@ -476,7 +476,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TQ3](fixed/TQ3-another-services-retention-fails-a-rule.md) | Another service's retention keeps missed windows from firing, and fails the rule | fixed; caused by a fix |
 | [TQ4](fixed/TQ4-a-late-span-is-missed-by-a-relation.md) | A rule with `in_trace:` or `under:` misses its alert if the span comes late | fixed |
 | [TQ5](fixed/TQ5-a-waiting-alert-keeps-a-purged-value.md) | A finished alert that waits for a receiver keeps a purged value, and is sent with it | fixed |
-| [TQ8](TQ8-an-outage-has-an-edited-rule-judge-old-windows.md) | After a long outage, an edited rule pages for windows from before the edit | partly fixed; caused by a fix |
+| [TQ8](fixed/TQ8-an-outage-has-an-edited-rule-judge-old-windows.md) | After a long outage, an edited rule pages for windows from before the edit | fixed; a result that was never written is undecidable; caused by a fix |
 | [TM5](fixed/TM5-winston-behind-a-proxy.md) | Behind a proxy, `winston-loki` stores its lines again | fixed; caused by a fix |
 | [TM6](fixed/TM6-a-line-after-many-nuls.md) | rsyslog loses the line after a large hole of NULs | fixed |
 | [TO4](fixed/TO4-an-aborted-worker-loses-a-permit.md) | Slow regex searches in a burst of writes can leave a node whose queries time out, even once it is idle | fixed; caused by a fix |

@@ -12,7 +12,7 @@ Independent testing had the bucket refuse reads under `alerts/`, and restarted t
 ## Fix
 The stored state notes those windows (`Verdicts` in `provisional.rs`), up to the first that has gained rows since. It still reads them, but raises only what the provisional state could not see: the silence of a group that it did not know, and a wait for `for` that had begun before it.
 
-If the state is unreadable for over ten minutes, the windows from before that fault are [what is left of TQ8](../TQ8-an-outage-has-an-edited-rule-judge-old-windows.md#what-is-left).
+If the state is unreadable for over ten minutes, the windows from before that fault are [what is left of TQ8](TQ8-an-outage-has-an-edited-rule-judge-old-windows.md#what-is-left).
 
 ## Cost
 None.

@@ -8,7 +8,7 @@
 Independent testing let a burst pass a rule, lowered its limit, and stopped the query node for longer than snapshots can be read. On its return the rule fired for that burst.
 
 ## Cause
-The catalog then no longer says which windows have gained rows, so all were judged again by the rule as it is now, back to an hour before its last edit. [TS5](fixed/TS5-a-readable-state-has-old-windows-judged-anew.md) and [TW8](TW8-a-relation-has-a-purge-or-an-edit-page-for-the-past.md) are the same mistake: a window that has had its verdict got another, with no sign that it had gained rows.
+The catalog then no longer says which windows have gained rows, so all were judged again by the rule as it is now, back to an hour before its last edit. [TS5](TS5-a-readable-state-has-old-windows-judged-anew.md) and [TW8](../TW8-a-relation-has-a-purge-or-an-edit-page-for-the-past.md) are the same mistake: a window that has had its verdict got another, with no sign that it had gained rows.
 
 ## Fix
 An edit has the tenant's earlier rows counted, in about 250 steps of time (`census.rs`). After such an outage they are counted again, and only the windows over a step that has changed are judged. That serves any edit, of the search too. It also finds late records from over an hour before the edit, which were missed.
@@ -27,4 +27,4 @@ One count from the rollups for each edit, and 2 KB of state for as long as those
 The test fails on 9b607ce3.
 
 ## Outcome
-[An edit now closes the past](../alerts-close-the-past.md), and the census is gone. Results that a killed owner had not written still count as missed, as the manual says.
+[An edit now closes the past](../../alerts-close-the-past.md), and the census is gone. [Each result is now written](../../alerts-after-a-kill.md), so an edit after a kill no longer reaches the last 20 windows. Its test is `an_edit_between_a_kill_and_the_takeover_pages_for_no_old_burst`.
