@@ -39,6 +39,12 @@ An owner that is killed just before it sends a start leaves the same state as on
 
 An owner asks only about alerts that it did not raise and that have no receipt, with one GET for a shard. A healthy cluster never asks. Without an answer the alert counts as late, which delays an end and loses no page.
 
+## A wait that an overload interrupts
+
+The restored edits found a loss at once, in seed 124. A group was waiting for `for` when searches began to time out, so the later windows were deferred. An edit then closed the windows of the wait. [A replay read no closed window](alerts-close-the-past.md#the-model), so the deferred ones were too few to fire, and nothing said so. People edit a rule in just that situation, to make it cheaper.
+
+A replay now reads the closed windows within `for` before a deferred one, and begins no alert in them. Late rows still reopen nothing. Keeping each group's wait in the state would save those searches, for a stored field that every merge must handle.
+
 ## The tests
 
 | test | now |

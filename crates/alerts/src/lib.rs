@@ -12,7 +12,7 @@
 //! Invariants:
 //!
 //! - Each window up to a rule's `evaluated` has had a result, is deferred, or was named in a failure.
-//! - A window is evaluated again only by the condition that first evaluated it, unless it is the newest.
+//! - An alert begins in a window only by the condition that first evaluated it, unless it is the newest.
 //! - An alert stays in its rule's state until every receiver has confirmed its start and its end, or has them in a
 //!   backlog in the bucket. Otherwise a failure says that it was lost.
 //! - Nothing is sent before it has been written, to the bucket or else to the node's disk, if either takes it.

@@ -7,6 +7,7 @@
 //! 2. Each is searched again, and [`RuleState::has_news`] compares it with what has fired. Mostly it has no news.
 //! 3. Otherwise a [`Replay`] evaluates the open windows around it on an empty state, since `for` depends on them.
 //!    The rule's state takes over each alert of the replay that overlaps none of the same group.
+//!    A deferred window's first result also needs the closed windows before it, in which no alert may begin.
 
 use std::collections::{HashMap, HashSet};
 
@@ -31,6 +32,8 @@ pub struct Replay {
     news: Windows,
     /// Those, and the open ones around them.
     needed: Windows,
+    /// Those of the `needed` that only show how long a group has waited for `for`.
+    closed: Windows,
     pub state: RuleState,
 }
 
@@ -42,8 +45,14 @@ impl Replay {
         // The window before tells whether this only prolongs a known firing.
         let first = (end - rule.hold() - every).max(rule.last_end(live.settled) + every);
         let around = (first.min(end)..=end + rule.hold()).step_by(every as usize);
-        for end in around.filter(|it| live.may_replay(*it)) {
-            self.needed.insert(end..end + every);
+        for it in around {
+            let ends = it..it + every;
+            if live.may_replay(it) {
+                self.needed.insert(ends);
+            } else if live.deferred.contains(end) && (end - rule.hold()..end).contains(&it) {
+                self.needed.insert(ends.clone());
+                self.closed.insert(ends);
+            }
         }
     }
 
@@ -61,6 +70,9 @@ impl Replay {
         memory: &mut Reservation,
     ) {
         assert_eq!(self.next_window(), Some(end), "windows replay in order");
+        if self.closed.contains(end) {
+            self.state.closed_before = end + 1;
+        }
         self.state.evaluate(rule, reading, end, memory);
         // A window that says nothing any more has had its result. It must not prolong an alert up to the present.
         if reading.loss == Some(Loss::SinceEvaluation) {
@@ -99,7 +111,13 @@ impl Replay {
     pub fn pass_over(&mut self, rule: &Rule, live: &mut RuleState, end: Nanos) {
         let ends = end..end + rule.every();
         self.needed.remove(ends.clone());
-        self.news.remove(ends.clone());
+        // A closed one is read again only for the deferred windows after it, so those stay marked.
+        let wait = if self.closed.contains(end) {
+            rule.hold()
+        } else {
+            0
+        };
+        self.news.remove(end..ends.end + wait);
         self.hand_over(rule, live, end - rule.every());
         live.dirty.insert(ends);
     }

@@ -501,3 +501,21 @@ async fn a_window_whose_result_nothing_has_kept_counts_as_missed() {
     }
     assert_eq!(states[0], states[1]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_wait_that_an_overload_has_interrupted_fires_despite_an_edit() {
+    // `cart` waits from window 70 to 90, and would fire in 100. `pay` meets only the new limit, up to 90.
+    let cart = ("cart", 55..100);
+    let world = World::new(&[cart.clone(), cart, ("pay", 10..90)]);
+    let rule = |above| json!({ "above": above, "for": "30s", "window": "20s" });
+    world.save("busy", rule(25)).await;
+    let _node = world.start("a");
+    world.at(105, |it| it.search_seconds = 30).await;
+    world.until(300).await;
+    world.save("busy", rule(15)).await;
+    world.at(400, |it| it.search_seconds = 0).await;
+    world.until(600).await;
+    let mut heard = world.heard();
+    heard.retain(|it| it.contains("busy"));
+    assert_eq!(heard, ["firing busy cart", "resolved busy cart"]);
+}

@@ -26,11 +26,12 @@ const RULES: [(&str, i64, i64); 4] = [
 const LIMIT: i64 = 12;
 const FAULTS_END: i64 = 1500;
 const END: i64 = 2700;
-/// Each has failed without one of the fixes to merges. A change of timing deals a seed other faults, so `merges` has
+/// Each has failed without one of the fixes, mostly to merges. A change of timing deals a seed other faults, so `merges` has
 /// most of those cases too.
-const SEEDS_OF_BUGS: [u64; 34] = [
-    67, 104, 138, 157, 174, 281, 425, 438, 463, 500, 619, 927, 930, 940, 989, 1074, 1348, 1364,
-    1566, 1578, 1649, 1825, 1907, 1919, 1924, 1995, 1996, 2224, 2345, 2474, 2594, 2872, 2873, 3156,
+const SEEDS_OF_BUGS: [u64; 35] = [
+    67, 104, 124, 138, 157, 174, 281, 425, 438, 463, 500, 619, 927, 930, 940, 989, 1074, 1348,
+    1364, 1566, 1578, 1649, 1825, 1907, 1919, 1924, 1995, 1996, 2224, 2345, 2474, 2594, 2872, 2873,
+    3156,
 ];
 
 #[test]
