@@ -28,6 +28,7 @@ These eight, in order, explain why Stratum has its shape.
 | [lineage.md](lineage.md) | finding the live files and the stored ids without the catalog; `stratum recover` |
 | [last-commit.md](last-commit.md), [backup.md](backup.md) | telling a rolled-back commit from a crash; backing up a running store |
 | [feature-level.md](feature-level.md) | shutting out a release that cannot be changed, and where rolling upgrades begin |
+| [what-a-row-remembers.md](what-a-row-remembers.md) | wider links, and the key and the sorted block in a row |
 | [two-levels.md](two-levels.md), [ids-in-rows.md](ids-in-rows.md) | writing only at two feature levels; the column by which records without a time get lost ids back |
 
 ## Writing and deduplication

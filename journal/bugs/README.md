@@ -15,7 +15,7 @@ Found on release 0.3, or while its bugs were fixed. VA are of kinds that people 
 | | bug | state |
 |---|---|---|
 | [KN103](KN103-a-frozen-restore-harms-the-store.md) | A frozen restore can leave the catalog unusable | fixed |
-| [KN104](KN104-a-purged-log-returns-under-its-key.md) | A purged log returns in a cut retry under its own key | open |
+| [KN104](fixed/KN104-a-purged-log-returns-under-its-key.md) | A purged log returns in a cut retry under its own key | fixed at level 3 |
 | [KN105](KN105-a-purged-line-returns.md) | A purged line returns by syslog or `/api/v1/lines` | fixed; for syslog it is a stated limit |
 | [KN106](fixed/KN106-a-restore-revives-sessions.md) | A restore revives sessions that were signed out | fixed |
 | [KN107](KN107-the-first-lines-of-a-stack-trace.md) | The first lines of one stack trace can be doubled or left out | partly fixed; the rest is open; caused by a fix |
@@ -24,7 +24,7 @@ Found on release 0.3, or while its bugs were fixed. VA are of kinds that people 
 | [KN110](KN110-writes-wait-for-lost-ids.md) | Writes without a time wait while lost ids are restored | open |
 | [KN111](KN111-a-node-passed-its-memory.md) | A node reached 9.3 GB of its 8 GiB | open |
 | [KN122](../testing-redesigns.md#what-broke) | A purge of a long number also takes it padded with zeros | fixed; caused by a fix |
-| [KN123](../testing-one-rule.md#what-broke) | Once ids are lost, a reordered retry doubles the timed logs of a mixed block | open; caused by a fix |
+| [KN123](fixed/KN123-a-reordered-retry-after-lost-ids.md) | Once ids are lost, a reordered retry doubles the timed logs of a mixed block | fixed; caused by a fix |
 | [KN124](fixed/KN124-a-cut-record-changes-its-neighbours-ids.md) | In a rolling upgrade, a retry beside a large record doubles logs | fixed; caused by a fix |
 | [KN125](../following-through-races.md) | The follower doubles a generation that it first sees in the middle of a rotation | fixed, with six more races |
 | [N](../alerts-after-a-kill.md#a-wait-that-an-overload-interrupts) | An edit in an overload loses an alert that was waiting for `for` | fixed; caused by a fix |

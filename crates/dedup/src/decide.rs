@@ -15,7 +15,7 @@
 //! Invariant: once a block is committed, the store has at least as many copies of each of its acknowledged records
 //! as the block has, live or purged. That is why a block's id may stand for its rows without a count.
 //!
-//! `tests::model` holds this and five more. Add no clause without a history that fails there.
+//! `tests::model` holds this and six more. Add no clause without a history that fails there.
 
 mod runs;
 mod view;

@@ -37,7 +37,7 @@ pub struct Fingerprint {
     /// Only under a key, for [`BlockTimes::block_of`]. No tombstone keeps it.
     pub(crate) resource: u32,
     /// See [`Identity::links`]. No tombstone keeps it.
-    link: Option<u32>,
+    pub(crate) link: Option<u64>,
 }
 
 impl Fingerprint {
@@ -54,7 +54,7 @@ impl Fingerprint {
 
     /// For a stored row that has this `link`.
     #[must_use]
-    pub fn with_link(self, link: Option<u32>) -> Self {
+    pub fn with_link(self, link: Option<u64>) -> Self {
         Self { link, ..self }
     }
 
@@ -280,12 +280,17 @@ impl EqualRows {
                 })
                 .unwrap_or_default();
         }
-        let is_own = |_: &u32| {
+        let is_stored = |&block: &u32| {
             copies
-                .binary_search_by_key(&own.block, |it| it.block)
+                .binary_search_by_key(&Some(block), |it| it.block)
                 .is_ok()
         };
-        let (own_block, key) = (own.block.filter(is_own), request.delivery_of_key());
+        let own_block = own
+            .block
+            .into_iter()
+            .chain(request.block_hashes(at))
+            .find(is_stored);
+        let key = request.delivery_of_key();
         let mut links = [[false; 2]; 2];
         for side in Side::BOTH {
             for neighbour in request.neighbours(at, side) {

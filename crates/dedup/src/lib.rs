@@ -55,6 +55,7 @@ pub use receipt::{Notes, Receipt};
 pub use record_ids::{
     Identity, IdentityBuilder, Part, Shape, Side, TooManyIds,
     line::{named_line, strip_line},
+    tombstone_delivery,
 };
 pub use selection::{RejectedRows, Selection};
 pub use set::{IdSet, Ids, Item};

@@ -31,7 +31,10 @@ use stratum_model::{Attributes, Expiry, Nanos, Value, attribute};
 pub(crate) use self::block::OriginHashes;
 use self::block::{Block, Record};
 pub(crate) use self::neighbours::Neighbour;
-pub use self::{builder::IdentityBuilder, neighbours::Side};
+pub use self::{
+    builder::IdentityBuilder,
+    neighbours::{Side, tombstone_delivery},
+};
 use crate::{
     Id, IdKind, Item, Known, Receipt, RowClass, StoredAs,
     digest::is_blank,

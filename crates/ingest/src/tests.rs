@@ -127,7 +127,16 @@ impl Cluster {
     }
 
     fn decoded(&self, clock: Clock, decode: impl FnOnce(&mut Intake)) -> (Member, PendingAnswer) {
-        let mut identity = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
+        self.decoded_under(None, clock, decode)
+    }
+
+    fn decoded_under(
+        &self,
+        key: Option<&[u8]>,
+        clock: Clock,
+        decode: impl FnOnce(&mut Intake),
+    ) -> (Member, PendingAnswer) {
+        let mut identity = IdentityBuilder::new(&Tenant::default(), Signal::Logs, key);
         identity.link_rows();
         let memory = Budget::new(16 << 20, 0).admit(&Tenant::default()).unwrap();
         let mut intake = Intake::new(Signal::Logs, clock, identity, memory);

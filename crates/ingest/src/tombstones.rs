@@ -25,7 +25,8 @@ pub fn add_tombstones(writer: &mut TombstoneWriter, tenant: &Tenant, rows: &Rows
 
 /// A [`stratum_format::Identify`]. Purges find their rows by it, so it must never change for a stored row.
 pub fn identify(tenant: &Tenant, signal: Signal, row: Row) -> [u8; Tombstone::IDENTITY_BYTES] {
-    let identity = fingerprint(&mut Fingerprinter::new(tenant, signal), row);
+    let delivery = stratum_dedup::tombstone_delivery(row.delivery(), row.link());
+    let identity = fingerprint(&mut Fingerprinter::new(tenant, signal), row, delivery);
     identity.map(Fingerprint::to_bytes).unwrap_or_default()
 }
 

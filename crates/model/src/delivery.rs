@@ -11,7 +11,8 @@ pub enum Delivery {
     /// Its block has no identity, so only a retry of its whole request has the same record. This is a
     /// hash of that request, or random if that has no identity either.
     Request(u32),
-    /// Its block has an identity, and this hash. An equal log of another block may be another.
+    /// Its block has an identity, and this hash. An equal log of another block may be another. From feature
+    /// level 3 on, a block that is known in any order has the hash of its sorted records.
     Block(u32),
 }
 

@@ -13,7 +13,7 @@ pub struct Row {
     pub text: u64,
     pub has_uid: bool,
     pub delivery: Option<Delivery>,
-    pub link: Option<u32>,
+    pub link: Option<u64>,
 }
 
 /// What a comparison sees of a row.

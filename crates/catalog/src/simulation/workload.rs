@@ -267,7 +267,13 @@ impl Worker {
             let purged = self.universe.oracle.lock().purge(&file.object).rows.clone();
             for row in purged.iter().filter(|row| times.contains(&row.time)) {
                 note("read of tombstones");
-                let tombstone = row.fingerprint(&mut fingerprinter).with_link(None);
+                let delivery = stratum_dedup::tombstone_delivery(row.delivery, row.link);
+                let tombstone = Row {
+                    delivery,
+                    link: None,
+                    ..*row
+                }
+                .fingerprint(&mut fingerprinter);
                 equal.add_purged(tombstone, row.content());
             }
         }

@@ -182,10 +182,14 @@ impl Pass<'_, '_> {
         if request.requires_certainty {
             return;
         }
+        let may_be_stored = |at: usize| rows[at].is_stamped || is_stored_name(at);
+        // It has no record that shows it to be new, so it may be a stored block in another order, whatever the links say.
+        let may_be_reordered = is_lost
+            && equal.len() + block.clone().filter(|&at| may_be_stored(at)).count() == block.len();
         let may_be_neighbours = |&a: &usize, &b: &usize| {
-            let may_be_stored = |at: usize| rows[at].is_stamped || is_stored_name(at);
             follows(b)
-                || found(a).lacks_link && found(b).lacks_link && (a + 1..b).all(may_be_stored)
+                || (may_be_reordered || found(a).lacks_link && found(b).lacks_link)
+                    && (a + 1..b).all(may_be_stored)
         };
         let runs = Vec::from_iter(equal.chunk_by(may_be_neighbours).filter(|it| it.len() > 1));
         let may_be_chance = may_match_by_chance(runs.len(), request.has_twins_in(block));

@@ -11,8 +11,8 @@ use stratum_wire::{decode, encode};
 
 use crate::{
     BlockTimes, Cutoff, Depth, EqualRows, FileIds, Findings, Fingerprint, Fingerprinter, IdHorizon,
-    IdKind, IdSet, Identity, IdentityBuilder, Ids, Known, Search, Selection, Sought, StoredAs,
-    set::newest_row,
+    IdKind, IdSet, Identity, IdentityBuilder, Ids, Known, RowClass, Search, Selection, Sought,
+    StoredAs, StoredRowIds, set::newest_row,
 };
 
 mod by_ids;
@@ -126,18 +126,22 @@ impl Record {
 /// A request as it is sent.
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Request {
-    has_key: bool,
+    key: Option<&'static [u8]>,
     requires_certainty: bool,
     blocks: Vec<Vec<Record>>,
 }
 
 impl Request {
-    /// It may begin with `key:`, or with `certain:` if its sender cannot be told of rejections. `|` ends a block.
+    /// It may begin with `key:` or `other key:`, or with `certain:` if its sender cannot be told of rejections. `|` ends
+    /// a block.
     fn parse(text: &str) -> Self {
         let (how, text) = text.split_once(':').unwrap_or(("", text));
         let block = |text: &str| text.split_whitespace().map(Record::parse).collect();
         Self {
-            has_key: how == "key",
+            key: ["key", "other key"]
+                .into_iter()
+                .find(|it| *it == how)
+                .map(str::as_bytes),
             requires_certainty: how == "certain",
             blocks: text.split('|').map(block).collect(),
         }
@@ -150,6 +154,10 @@ struct Row {
     time: Nanos,
     delivery: Option<Delivery>,
     fingerprint: Fingerprint,
+    /// What it has in `_name`.
+    name: Option<String>,
+    /// Whether it was sent at feature level 3.
+    is_of_level_3: bool,
     /// Its block, and its place in its request.
     place: (usize, usize),
     version: Version,
@@ -279,6 +287,23 @@ impl Store {
         store
     }
 
+    /// As an ingester leaves it that has met the loss, and has read the ids in `_name` back.
+    fn with_only_the_ids_in_rows(&self) -> Self {
+        let mut ids = StoredRowIds::new(&Tenant::default(), Signal::Logs);
+        for Row {
+            name, time, record, ..
+        } in &self.rows
+        {
+            if let Some(name) = name {
+                ids.add_name(name, *time, RowClass::of(record.service(), record.level));
+            }
+        }
+        Self {
+            lasting: (ids.finish().iter()).fold(Ids::default(), |all, it| all.merged(it)),
+            ..self.without_ids()
+        }
+    }
+
     /// As a leader of release 0.2 leaves its receipts.
     fn without_descriptions(&self) -> Self {
         let strip =
@@ -331,9 +356,8 @@ impl Store {
     }
 
     fn decode(&mut self, request: &Request) -> Try {
-        let key = request.has_key.then_some(&b"k"[..]);
         let (mut builder, mut rows) = (
-            IdentityBuilder::new(&Tenant::default(), Signal::Logs, key),
+            IdentityBuilder::new(&Tenant::default(), Signal::Logs, request.key),
             Vec::new(),
         );
         if request.requires_certainty {
@@ -356,6 +380,8 @@ impl Store {
                     time,
                     delivery: None,
                     fingerprint: Fingerprint::from_bytes([0; 21]),
+                    name: None,
+                    is_of_level_3: self.has_links,
                     place: (block, place),
                     version: Version(0),
                     is_purged: false,
@@ -386,6 +412,10 @@ impl Store {
                 .record
                 .fingerprint(row.time, row.delivery)
                 .with_link(link);
+        }
+        if identity.has_record_names() {
+            let names = identity.record_names(std::iter::repeat(false));
+            std::iter::zip(&mut rows, names).for_each(|(row, name)| row.name = name);
         }
         Try { identity, rows }
     }
@@ -476,8 +506,9 @@ impl Store {
         );
         for row in &self.rows {
             if row.is_purged {
+                let delivery = crate::tombstone_delivery(row.delivery, row.fingerprint.link);
                 equal.add_purged(
-                    Fingerprint::from_bytes(row.fingerprint.to_bytes()),
+                    Fingerprint::from_bytes(row.record.fingerprint(row.time, delivery).to_bytes()),
                     row.record.content(row.time),
                 );
             } else if Some(row.version) <= newest && !self.is_dropped(row) {

@@ -70,8 +70,8 @@ impl IdentityBuilder {
         self.identity.requires_certainty = true;
     }
 
-    /// For a store whose nodes all count rows. Its logs get [links](Identity::links), so that their pairs may expire, and
-    /// their pairs with rejected neighbours are stored.
+    /// For a store whose nodes all count rows. Its logs get [links](Identity::links), so that their pairs may expire. Their
+    /// pairs with rejected neighbours are stored, and their rows show their block whatever its order.
     pub fn link_rows(&mut self) {
         self.identity.has_links = true;
     }
@@ -281,7 +281,9 @@ impl IdentityBuilder {
         let newest = block.rows.iter().filter_map(sent_time).max();
         let all_name_themselves = block.rows.iter().all(|row| row.names_itself);
         let is_known_in_any_order = !all_name_themselves && is_certain(&block.rows);
-        let sorted = is_known_in_any_order.then(|| block.sorted(&mut self.hasher));
+        let sorted = is_known_in_any_order
+            .then(|| block.sorted(&mut self.hasher))
+            .flatten();
         if !all_name_themselves && shows_ticks(&block.rows) {
             (block.rows.iter_mut()).for_each(|row| row.is_on_a_tick = true);
         }
@@ -308,7 +310,7 @@ impl IdentityBuilder {
         self.note_weakness(
             rows.clone(),
             &block.rows,
-            block_has_identity.then_some(hash),
+            block_has_identity.then(|| [hash, sorted.as_ref().map_or(hash, |it| it.0)]),
         );
         if !block_has_identity || rows.is_empty() {
             let own = self.identity.rows[rows.start as usize..].iter();
@@ -339,7 +341,7 @@ impl IdentityBuilder {
         if !all_name_themselves {
             parts.push(part(hash, Shape::Block { refused_before }));
         }
-        if let Some((hash, own_ranks)) = sorted.flatten() {
+        if let Some((hash, own_ranks)) = sorted {
             parts.push(part(hash, Shape::Sorted));
             ranks.resize(rows.start as usize, 0);
             ranks.extend(own_ranks);

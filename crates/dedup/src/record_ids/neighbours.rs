@@ -1,7 +1,12 @@
 //! The records beside a log as it was sent, and the *link* by which its row remembers them.
 //!
-//! A link has 16 bits of the hash of each neighbour, or 0 for none. It says what the ids of the log's two pairs do, so
-//! those may expire. A log that equals a stored one has its link by chance once in 65,535 times.
+//! A link has 32 bits of the hash of each neighbour, or 0 for none. It says what the ids of the log's two pairs do, so
+//! those may expire. A log that equals a stored one has its link by chance once in 4 billion times.
+//!
+//! A block without an identity has no pairs. If it came under a key, the link of each of its logs is the hash of that key,
+//! since their [`Delivery`] shows only their request. A purge needs it for [their tombstones](tombstone_delivery).
+
+use stratum_model::Delivery;
 
 use super::Identity;
 use crate::evidence::Row;
@@ -21,7 +26,7 @@ impl Side {
     }
 
     fn shift(self) -> u32 {
-        16 * self as u32
+        32 * self as u32
     }
 }
 
@@ -34,13 +39,13 @@ pub(crate) struct Neighbour {
 }
 
 impl Neighbour {
-    fn bits(&self) -> u16 {
-        (self.hash as u16).max(1)
+    fn bits(&self) -> u32 {
+        (self.hash as u32).max(1)
     }
 
     /// Whether a row with this `link` had it on that `side`.
-    pub fn is_in(&self, link: u32, side: Side) -> bool {
-        (link >> side.shift()) as u16 == self.bits()
+    pub fn is_in(&self, link: u64, side: Side) -> bool {
+        (link >> side.shift()) as u32 == self.bits()
     }
 }
 
@@ -76,17 +81,32 @@ impl Identity {
         }
     }
 
-    /// The link of each row, if any has one. Only a log with a time and no name has, in a block with an identity.
-    pub fn links(&self) -> Option<impl Iterator<Item = Option<u32>>> {
-        let link = |at| {
+    /// The link of each row, if any has one. Only a log with a time and no name has, in a block with an identity or
+    /// under a key.
+    pub fn links(&self) -> Option<impl Iterator<Item = Option<u64>>> {
+        let has_pairs = !self.requires_certainty && !self.record_hashes.is_empty();
+        let link = move |at| {
             let half = |side: Side| {
                 (self.neighbours(at, side).next())
-                    .map_or(0, |it| u32::from(it.bits()) << side.shift())
+                    .map_or(0, |it| u64::from(it.bits()) << side.shift())
             };
-            let has_hash = self.record_hashes.get(at).is_some_and(|it| *it != 0);
-            (has_hash && self.is_timed_log(at)).then(|| half(Side::Before) | half(Side::After))
+            let has_hash = has_pairs && self.record_hashes.get(at).is_some_and(|it| *it != 0);
+            match self.key_beside_delivery(at) {
+                _ if !self.is_timed_log(at) => None,
+                Some(key) => Some(key),
+                None => has_hash.then(|| half(Side::Before) | half(Side::After)),
+            }
         };
-        let has_any = self.has_links && !self.requires_certainty && !self.record_hashes.is_empty();
-        has_any.then(|| (0..self.rows.len()).map(link))
+        let has_any = has_pairs || self.has_idempotency_key && !self.weak_blocks.is_empty();
+        (self.has_links && has_any).then(|| (0..self.rows.len()).map(link))
+    }
+}
+
+/// The delivery under which a row that has this `delivery` and `link` is purged. It is its key if the row shows one, so
+/// that the tombstone stops the log in any request under that key.
+pub fn tombstone_delivery(delivery: Option<Delivery>, link: Option<u64>) -> Option<Delivery> {
+    match (delivery, link) {
+        (Some(Delivery::Request(_)), Some(key)) => Some(Delivery::Key(key)),
+        _ => delivery,
     }
 }

@@ -265,12 +265,7 @@ impl EncodedChunk {
 
     /// Whether it has a few bytes a row at most, and queries filter or group by it.
     pub fn is_narrow(&self) -> bool {
-        let only_in_whole_rows = [
-            Fixed::ObservedTime,
-            Fixed::Arrival,
-            Fixed::Place,
-            Fixed::Link,
-        ];
+        let only_in_whole_rows = [Fixed::ObservedTime, Fixed::Arrival, Fixed::Place];
         self.encoding != Encoding::PLAIN
             && !(only_in_whole_rows.iter()).any(|it| self.column.name().starts_with(it.name()))
     }

@@ -257,9 +257,17 @@ impl FixedBuilder {
             FixedValues::Integers(durations) if column == Fixed::Duration => {
                 write_deltas(durations, leaf, presence, chunks)?;
             }
-            // A dictionary would not pay for hashes, nor for the arrivals of a quiet service.
+            // Neither a dictionary nor deltas would pay for hashes.
+            FixedValues::Integers(links) if column == Fixed::Link => {
+                chunks.write(leaf, presence, |chunk| {
+                    chunk.write(Encoding::PLAIN, |values, page| {
+                        page.extend(links[values].iter().flat_map(|it| it.to_le_bytes()));
+                    })
+                })?;
+            }
+            // A dictionary would not pay for the arrivals of a quiet service.
             FixedValues::Integers(integers)
-                if column == Fixed::Link || column == Fixed::Arrival && seldom_repeat(integers) =>
+                if column == Fixed::Arrival && seldom_repeat(integers) =>
             {
                 chunks.write(leaf, presence, |chunk| chunk.write_deltas(integers))?;
             }

@@ -7,12 +7,12 @@ use stratum_model::*;
 use super::tests::*;
 use crate::*;
 
-type Columns = BTreeMap<Nanos, (Option<u32>, Option<String>)>;
+type Columns = BTreeMap<Nanos, (Option<u64>, Option<String>)>;
 
 /// Each log's time is its number. The links include 0 and those with the highest bit set.
 fn columns(numbers: Range<Nanos>) -> Columns {
     let of = |number: Nanos| {
-        let link = (number % 3 != 1).then(|| (number as u32).wrapping_mul(0x9e37_79b1));
+        let link = (number % 3 != 1).then(|| (number as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15));
         let name = (number % 5 == 2).then(|| format!("name-{number}"));
         (number, (link, name))
     };

@@ -1,7 +1,7 @@
 //! The two columns of logs that only deduplication reads. `stratum_dedup` gives them their meaning.
 //!
 //! - `_link` has short hashes of the log's neighbours as it was sent, so that the ids of pairs can
-//!   expire before their rows.
+//!   expire before their rows. A log that has no pairs may have the hash of its key there.
 //! - `_name` has the ids of a log that cannot be worked out from the rest of its row, so that a
 //!   purge and a recovery can.
 //!
@@ -19,10 +19,10 @@ use crate::Fixed;
 impl Rows {
     /// Gives each log the next of the `links`. It copies rows that are shared.
     #[must_use]
-    pub fn with_links(self, links: impl IntoIterator<Item = Option<u32>>) -> Self {
+    pub fn with_links(self, links: impl IntoIterator<Item = Option<u64>>) -> Self {
         let mut table = self.into_logs();
         let links = links.into_iter().take(table.len());
-        let links = links.map(|link| link.map(i64::from)).collect();
+        let links = links.map(|link| link.map(u64::cast_signed)).collect();
         table.fixed[Fixed::Link as usize] = Values::Integers(links);
         table.into()
     }
@@ -47,9 +47,9 @@ impl Rows {
 
 impl<'a> Row<'a> {
     /// `None` for a span.
-    pub fn link(self) -> Option<u32> {
+    pub fn link(self) -> Option<u64> {
         let link = (self.table.signal == Signal::Logs).then(|| self.integer(Fixed::Link))?;
-        link?.try_into().ok()
+        link.map(i64::cast_unsigned)
     }
 
     /// `None` for a span.

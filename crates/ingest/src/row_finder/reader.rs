@@ -132,7 +132,9 @@ impl Reader {
                     !(dropped.iter())
                         .any(|it| it.covers(row.service(), row.severity().name(), row.time()))
                 })
-                .map(|it| Some(fingerprint(&mut fingerprinter, it)?.with_link(it.link())))
+                .map(|it| {
+                    Some(fingerprint(&mut fingerprinter, it, it.delivery())?.with_link(it.link()))
+                })
                 .collect();
             let mut found = found.ok_or_else(|| StoreError::Damaged(file.clone()))?;
             found.shrink_to_fit();

@@ -33,10 +33,14 @@ impl Key {
     }
 }
 
-/// `None` if the row's columns contradict each other.
-pub(crate) fn fingerprint(fingerprinter: &mut Fingerprinter, row: Row) -> Option<Fingerprint> {
+/// As if the row had this `delivery`. `None` if its columns contradict each other.
+pub(crate) fn fingerprint(
+    fingerprinter: &mut Fingerprinter,
+    row: Row,
+    delivery: Option<Delivery>,
+) -> Option<Fingerprint> {
     Some(
-        fingerprint_with(fingerprinter, &row.restore()?, row.delivery())
+        fingerprint_with(fingerprinter, &row.restore()?, delivery)
             .with_time_observed(row.is_time_observed()),
     )
 }

@@ -185,7 +185,9 @@ fn fingerprints(signal: Signal, records: &[Sent]) -> [Vec<Fingerprint>; 2] {
     let outputs = merge_files(&[input], &MergeOptions::BY_DAY).unwrap();
     for file in outputs.iter().filter(|it| it.kind == Kind::Data) {
         visit_rows(&file.entry(name().unwrap()), &file.bytes, |row| {
-            stored.push(fingerprint(&mut fingerprinter, row).expect("it can be restored"));
+            stored.push(
+                fingerprint(&mut fingerprinter, row, row.delivery()).expect("it can be restored"),
+            );
         })
         .unwrap();
     }

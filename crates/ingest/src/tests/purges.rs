@@ -122,3 +122,26 @@ async fn nor_does_a_line_whose_time_only_its_row_has() {
     let ack = answer.wait().await.unwrap();
     assert_eq!((ack.known_rows(), ack.rejections().total()), (1, 1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_one_in_a_piece_without_an_identity_under_its_key() {
+    let cluster = Cluster::new().await;
+    let (flusher, times) = (cluster.flusher(), cluster.forty_times());
+    let under = |key: &str, times: &[Nanos]| {
+        let clock = cluster.catalog.clock().unwrap();
+        cluster.decoded_under(Some(key.as_bytes()), clock, |intake| {
+            (times.iter()).for_each(|&time| push(intake, "a", time).unwrap())
+        })
+    };
+    cluster.purge_rows_of(&under("first", &times[..2]).0).await;
+    let heard = cluster.catalog.hear_of_purges(crate::flush::ASK_TIMEOUT);
+    heard.await.unwrap();
+
+    for (key, rejected) in [("first", 1), ("second", 0)] {
+        let (member, answer) = under(key, &times[1..4]);
+        flusher.flush(&Tenant::default(), vec![member]).await;
+        let ack = answer.wait().await.unwrap();
+        assert_eq!(ack.rejections().total(), rejected, "{key}");
+    }
+    assert_eq!(cluster.stored().await.1, 5);
+}

@@ -401,12 +401,59 @@ fn a_purged_log_between_refused_ones_stays_purged() {
     }
 }
 
-/// The rows of such a block show their request, and so their tombstones do not show its key.
 #[test]
-#[should_panic(expected = r#"left: "++""#)]
-fn known_issue_a_purged_log_returns_in_a_piece_without_an_identity_under_its_key() {
+fn a_purged_log_stays_purged_under_its_key_though_its_block_had_no_identity() {
     let store = Store::with("key:a@1000000 b@2000000 c@3000000").purged(2_000_000);
-    store.check("key:b@2000000 c@3000000", "-+1");
+    store.check("key:x@1001 b@2000000 y@1002", "+-+1");
+    for store in [store.expired(), store.without_ids(), store] {
+        store.check("key:b@2000000 c@3000000", "-+1");
+        store.check("key:c@3000000 b@2000000 a@1000000", "+-+1");
+        store.check("other key:b@2000000 c@3000000", "++");
+    }
+}
+
+#[test]
+fn once_ids_are_lost_logs_without_a_time_do_not_hide_a_reordered_block() {
+    let (block, reordered) = (
+        "a@1001 x@0 b@1002 c@1003 y@0 d@1004",
+        "c@1003 a@1001 y@0 d@1004 b@1002 x@0",
+    );
+    let store = Store::with(block);
+    store.check(reordered, "------");
+    (store.without_ids()).check(reordered, "--+--+");
+    (store.with_only_the_ids_in_rows()).check(reordered, "------");
+    // Ids would not know this one in another order.
+    let store = Store::with("a@1001 x@0 b@1002 y@0").without_ids();
+    store.check("b@1002 a@1001 y@0 x@0", "--++2");
+    // A new log with a time shows that it is another block, and one equal log is no run.
+    store.check("b@1002 a@1001 y@0 z@1005", "++++");
+    store.check("a@1001 z@0", "++");
+}
+
+#[test]
+fn nor_does_a_log_that_the_first_try_rejected() {
+    let store = Store::with("b@1002 !d@1004 a@1001 c@1003");
+    for store in [store.without_ids(), store] {
+        store.check("c@1003 b@1002 a@1001 d@1004", "---+");
+    }
+}
+
+/// Its rows show the hash of the block as it was sent, and those of the retry would show that of the sorted block.
+#[test]
+fn an_unsorted_block_from_below_level_3_is_known_by_its_rows() {
+    let store = Store::without_links("c@1003 !x@1004 a@1001 !y@1005 b@1002").without_ids();
+    store.check("c@1003 x@1004 a@1001 y@1005 b@1002", "-+-+-");
+}
+
+/// The stored `a` has had 4,000 neighbours, so with links of 16 bits one new pair in 17 would pass for a retry.
+#[test]
+fn new_neighbours_that_each_equal_a_stored_row_do_not_pass_for_a_pair() {
+    let pairs = (0..4000).map(|it| format!("a@1001 x{it}@1002")).join(" ");
+    let others = (0..200).map(|it| format!("b{it}@1003")).collect_vec();
+    let store = Store::with(&format!("key:{pairs} | {}", others.join(" "))).expired();
+    for other in others {
+        store.check(&format!("key:a@1001 {other}"), "++");
+    }
 }
 
 #[test]

@@ -10,13 +10,18 @@
 //! 4. Nothing purged returns.
 //! 5. A store whose ids expire gives the same rows and replies.
 //! 6. A recovery changes no count.
+//! 7. Once ids are lost, a stored block in any order doubles none of its logs that have a time: if it is known in any
+//!    order by ids, or if all those logs are stored and have an identity by themselves.
 //!
 //! `STRATUM_DEDUP_SEEDS` sets the number of histories.
 
 use std::{collections::HashMap, ops::Range};
 
 use super::*;
-use crate::HeldRows;
+use crate::{
+    HeldRows,
+    evidence::{has_identity, is_certain},
+};
 
 const SEEDS: u64 = 3000;
 const THREADS: usize = 8;
@@ -242,8 +247,10 @@ impl History {
                     };
                     self.story.push(format!("{text}: {}", flush.marks()[at]));
                     self.check_acknowledged(&self.stores[number], &flush, at, !marks.is_empty());
-                    if number == 0 {
-                        self.check_new_rows(&before, &flush, at, request);
+                    match number {
+                        0 => self.check_new_rows(&before, &flush, at, request),
+                        2 => self.check_whole_block(&before, &flush, at, &request.0),
+                        _ => {}
                     }
                 }
                 marks.extend(flush.marks());
@@ -364,11 +371,13 @@ impl History {
             let is_recognisable = match (has_name(&row.record), row.record.log.time) {
                 (true, _) => !(has_twins || text.contains('|') && identity.has_idempotency_key),
                 (false, 0) => (is_retry || is_in_first) && !was_dropped,
+                // Below level 3, the row of a block without an identity does not keep its key.
                 (false, _) => {
+                    let lacks_key = |it: &Row| {
+                        !it.is_of_level_3 && matches!(it.delivery, Some(Delivery::Request(_)))
+                    };
                     !identity.has_idempotency_key
-                        || equal
-                            .clone()
-                            .any(|it| it.is_purged && matches!(it.delivery, Some(Delivery::Key(_))))
+                        || equal.clone().any(|it| it.is_purged && !lacks_key(it))
                 }
             };
             self.hold(!(is_purged && is_recognisable), "4. nothing purged returns");
@@ -381,6 +390,37 @@ impl History {
         }
         (self.accepted.entry(text.clone()).or_default()).extend(rows.iter().map(|it| it.place.1));
         self.sent.push(text.clone());
+    }
+
+    /// For the store that loses its ids, as it was `before` the `flush`.
+    fn check_whole_block(&self, before: &Store, flush: &Flush, number: usize, text: &str) {
+        let Try { identity, rows } = &flush.tries[number];
+        let sent = text.trim_start_matches(self.how).split(' ').sorted();
+        if before.horizon.lost.version == Version(0)
+            || self.first.is_none()
+            || identity.blocks().count() == 0
+            || !sent.eq(self.logs.iter().sorted())
+        {
+            return;
+        }
+        // The first try was the whole block.
+        let of_first_try = before.rows.iter().filter(|it| it.version == Version(1));
+        let is_stored =
+            |at: &usize| (of_first_try.clone()).any(|it| key(&it.record) == key(&rows[*at].record));
+        let timed = (0..rows.len()).filter(|&at| identity.is_timed_log(at));
+        // Rows show their block in any order from level 3 on, unless they show a key.
+        let is_known_in_any_order = is_certain(&identity.rows)
+            && !identity.has_idempotency_key
+            && before.rows[0].is_of_level_3;
+        let are_all_stored = timed.clone().count() > 1
+            && timed.clone().all(|it| is_stored(&it))
+            && has_identity(&timed.clone().map(|at| identity.rows[at]).collect_vec())
+            && !self.logs.iter().any(|it| is_named(it));
+        self.hold(
+            !(is_known_in_any_order || are_all_stored)
+                || !timed.filter(is_stored).any(|at| flush.is_kept(number, at)),
+            "7. once ids are lost, a block in any order doubles no log with a time",
+        );
     }
 
     fn change_all(&mut self, what: String, change: impl Fn(&Store) -> Store) {
@@ -411,7 +451,7 @@ impl History {
                 self.story
                     .push("ids expire, are lost, or are read from the files".into());
                 let [_, expires, loses, recovers] = &mut self.stores;
-                (*expires, *loses) = (expires.expired(), loses.without_ids());
+                (*expires, *loses) = (expires.expired(), loses.with_only_the_ids_in_rows());
                 let add = |ids: Ids, file: &FileIds| ids.merged(&file.to_ids());
                 (recovers.lasting, recovers.short_lived) =
                     (self.files.iter().fold(Ids::default(), add), Ids::default());

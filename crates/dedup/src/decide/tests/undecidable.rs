@@ -61,3 +61,32 @@ fn a_block_that_release_0_2_stored_among_the_rows_of_another_of_its_key_is_store
         store.check(&format!("key:{first}"), &"+".repeat(20));
     }
 }
+
+/// It is a piece of a retry, or the key is reused for lines that were logged again in the same milliseconds.
+#[test]
+fn a_piece_without_an_identity_is_stored_under_its_key() {
+    Store::with("key:a@1000000 b@2000000 c@3000000").check("key:b@2000000 c@3000000", "++");
+}
+
+/// The purged row came under this key, and this is a piece of its retry. Or it came under another, and these are new.
+#[test]
+fn a_log_under_a_key_is_stored_if_its_purged_equal_does_not_show_a_key() {
+    for key in ["key", "other key"] {
+        let store = Store::without_links(&format!("{key}:a@1000000 b@2000000 c@3000000"));
+        (store.purged(2_000_000)).check("key:b@2000000 c@3000000", "++");
+    }
+}
+
+/// It is the retry of the first block, or new beside the second. Their rows are the same, with the same links.
+#[test]
+fn a_reordered_block_with_new_logs_among_other_rows_of_its_key_is_stored_where_ids_are_lost() {
+    let [retried, other] = ["d", "e"].map(|middle| {
+        Store::with(&format!(
+            "key:a@1001 b@1002 c@1003 !x@1 !{middle}@2 !y@3 | z@1002"
+        ))
+        .without_ids()
+    });
+    let rows = |store: &Store| store.rows.iter().map(|it| it.fingerprint).collect_vec();
+    assert_eq!(rows(&retried), rows(&other));
+    retried.check("key:y@3 a@1001 d@2 c@1003 b@1002 x@1", "++++++");
+}
