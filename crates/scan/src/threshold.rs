@@ -2,12 +2,18 @@
 //!
 //! Most are far beyond the data of any test, so the code behind them would never run in one. Random
 //! tests therefore shrink them, and compare every answer with a plain scan's
-//! (`query/src/tests/thresholds.rs`).
+//! (`query/src/tests/thresholds.rs`). A program that was built with debug assertions, as those of the
+//! tests are, shrinks them on all its threads if `STRATUM_SHRINK_THRESHOLDS` holds a seed.
 
 use std::{cell::Cell, panic::Location};
 
 thread_local! {
-    static SEED: Cell<Option<u64>> = const { Cell::new(None) };
+    static SEED: Cell<Option<u64>> = Cell::new(seed_of_process());
+}
+
+fn seed_of_process() -> Option<u64> {
+    let seed = cfg!(debug_assertions).then(|| std::env::var("STRATUM_SHRINK_THRESHOLDS"));
+    seed?.ok()?.parse().ok()
 }
 
 /// For tests. On this thread, about half of the thresholds become tiny, as the seed decides.

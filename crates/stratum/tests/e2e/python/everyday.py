@@ -65,7 +65,7 @@ def as_otlp(table, rows):
         else:
             record |= {"startTimeUnixNano": str(row["time"]), "endTimeUnixNano": str(row["time"] + row["duration_ns"])}
             record |= {"name": row["name"], "status": {"code": 2 * (row["status"] == "ERROR")}}
-            record |= {"traceId": f"{row['time']:032x}", "spanId": f"{row['duration_ns'] + 1:016x}"}
+            record |= {"traceId": f"{row.get('trace', row['time']):032x}", "spanId": f"{row.get('span', row['duration_ns'] + 1):016x}"}
         by_stream[row["service"], row["host"], row["pod"], row["resource_zone"]].append(record)
     outer, inner, field = ["resourceLogs", "scopeLogs", "logRecords"] if table == "logs" else ["resourceSpans", "scopeSpans", "spans"]
     resource = lambda stream: {"attributes": pairs(dict(zip(["service.name", "host.name", "pod", "zone"], stream)))}
@@ -103,13 +103,13 @@ class Query:
         self.round, self.in_lines = rng.random() < 0.6, rng.random() < 0.3
         self.limit, self.quantile = rng.choice([1, 100, 1000]), rng.choice([0.5, 0.95, 0.99])
 
-    def ask(self, url):
+    def route_and_request(self):
         start, end = map(rfc3339, self.window)
         rows = f"FROM {self.table} WHERE time >= '{start}' AND time < '{end}' AND {self.filter.sql}"
         search = {"query": self.filter.search, "signal": self.table, "from": start, "to": end, "round": self.round}
         keys = [key.sql for key in self.keys] + [f"date_bin(INTERVAL '{self.step} seconds', time)"] * bool(self.step)
         groups = lambda measure: f"SELECT {', '.join(keys + [measure])} {rows}" + f" GROUP BY {', '.join(keys)}" * bool(keys)
-        route, self.request = {
+        return {
             "groups": ("sql", {"sql": groups("count(*)")}),
             "percentile": ("sql", {"sql": groups(f"approx_percentile_cont(duration_ns, {self.quantile})")}),
             "slowest": ("sql", {"sql": f"SELECT duration_ns, time {rows} ORDER BY duration_ns DESC LIMIT {self.limit}"}),
@@ -117,6 +117,9 @@ class Query:
             "values": ("search/values", search | {"field": self.field.search, "limit": 1000}),
             "newest": ("search", search | {"limit": self.limit}),
         }[self.view]
+
+    def ask(self, url):
+        route, self.request = self.route_and_request()
         headers = {"Accept": "application/x-ndjson"} if self.in_lines else {}
         response = post(f"{url}/api/v1/{route}", json=self.request | {"timeout_ms": 240_000}, headers=headers)
         answer = json.loads(response.content.splitlines()[-1])

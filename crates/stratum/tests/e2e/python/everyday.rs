@@ -1,12 +1,15 @@
 //! Everyday queries give the same answers with summaries, without them, and in DuckDB.
 //!
 //! `everyday.py` has the rows, the queries and the comparison. `make fuzz-everyday` runs many more,
-//! from a new seed.
+//! from a new seed. `history.py` repeats a pool of such queries while a cluster's data changes and
+//! its nodes fail.
 
 use std::collections::BTreeMap;
 
+use stratum_lab::s3;
+
 use super::python_with;
-use crate::bed::{Bed, node};
+use crate::bed::{BINARY, Bed, node};
 use crate::real_data;
 
 /// Of the lines of `logs`, or else of made-up rows. The node that has no summaries scans, unless it
@@ -72,4 +75,26 @@ async fn compare_on_real_logs(window_above: u64) {
     let Some(logs) = logs else { return };
     let logs = Vec::from_iter(logs.iter().map(|it| it.display().to_string()));
     compare(&logs, window_above).await;
+}
+
+/// The script starts the nodes. It fails on a wrong answer, and if it has compared too little.
+fn play_history(default_seed: &str, flags: &[&str]) {
+    let bucket = s3::Server::start(s3::Config::fast()).unwrap();
+    let seed = std::env::var("STRATUM_FUZZ_SEED").unwrap_or(default_seed.to_owned());
+    let endpoint = bucket.endpoint();
+    let arguments = [&[BINARY, "--seed", &seed, "--s3", &endpoint], flags].concat();
+    let env = [("PYTHONDONTWRITEBYTECODE", "1")];
+    println!("{}", python_with(&env, "history.py", &arguments));
+}
+
+#[test]
+fn repeated_queries_stay_exact_through_writes_removals_and_failures() {
+    play_history("0", &[]);
+}
+
+#[test]
+fn repeated_queries_stay_exact_on_a_store_of_the_last_release() {
+    if let Some(old) = real_data::path_or_skip("STRATUM_OLD_BIN", "") {
+        play_history("1", &["--first-binary", old.to_str().unwrap()]);
+    }
 }

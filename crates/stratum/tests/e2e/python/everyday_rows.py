@@ -48,6 +48,10 @@ def readings(body):
     return [COLOUR.sub("\0", text) for text in texts]
 
 
+def searched(body):
+    return body and "\0".join(readings(body)).lower()
+
+
 def in_waves(rng, midnight, tables):
     waves, (start, end) = [{} for _ in WAVES], dense_times(midnight)
     for table, rows in tables.items():
@@ -61,7 +65,7 @@ def in_waves(rng, midnight, tables):
                 # Some lie just on an edge of a period, or just before it.
                 row["time"] = time - time % (10 * SECOND) - rng.randrange(2) if rng.random() < 0.02 else time
                 if table == "logs":
-                    row["searched"] = row["body"] and "\0".join(readings(row["body"])).lower()
+                    row["searched"] = searched(row["body"])
     return waves
 
 
@@ -85,6 +89,10 @@ def labels(rng, service):
 
 
 def made_up(rng, midnight):
+    return in_waves(rng, midnight, timeless(rng, 260_000, 220_000))
+
+
+def timeless(rng, log_count, span_count):
     values = [
         lambda: str(rng.choice([0, 7, 42, 200, 404, 503, 5030, 65536])),
         lambda: str(rng.randrange(1000)),
@@ -109,10 +117,10 @@ def made_up(rng, midnight):
 
     services = lambda count: rng.choices(["cart", "ledger", "proxy", "quiet", "rare"], [50, 30, 19, 1, 0.02], k=count)
     levels = ["INFO"] * 6 + ["DEBUG", "WARN", "ERROR", None]
-    logs = [labels(rng, service) | {"level": rng.choice(levels), "body": body(service)} for service in services(260_000)]
+    logs = [labels(rng, service) | {"level": rng.choice(levels), "body": body(service)} for service in services(log_count)]
     duration = lambda: rng.choice([0, 10**6, 10**8]) if rng.random() < 0.05 else int(rng.lognormvariate(17, 1.5))
     span = lambda: {"name": rng.choice(WORDS[:6]), "status": rng.choice(["UNSET"] * 9 + ["ERROR"]), "duration_ns": duration()}
-    return in_waves(rng, midnight, {"logs": logs, "spans": [labels(rng, service) | span() for service in services(220_000)]})
+    return {"logs": logs, "spans": [labels(rng, service) | span() for service in services(span_count)]}
 
 
 def lines_of(path):
