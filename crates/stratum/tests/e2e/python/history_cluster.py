@@ -49,8 +49,8 @@ class Cluster:
         for node in {0, 1, 2} - self.processes.keys():
             flags = [f"--{port}={self.address(node, port)}" for port in ["http", "grpc", "peer"]]
             flags += [self.store, f"--keys={self.folder}/keys.toml", f"--cache-dir={self.folder}/cache{node}", *self.flags]
-            # Each node shrinks other thresholds.
-            env = self.env | {"STRATUM_SHRINK_THRESHOLDS": str(3 * self.thresholds_seed + node)}
+            # Nodes plan a shared scan each for itself, so they must have the same thresholds, as those of one release do.
+            env = self.env | {"STRATUM_SHRINK_THRESHOLDS": str(self.thresholds_seed)}
             with open(self.folder / f"node{node}.log", "ab") as log:
                 # The node ends with this thread, even if that is killed.
                 command = ["setpriv", "--pdeathsig=KILL", binary, "serve", *flags]
