@@ -39,6 +39,8 @@ pub struct Account {
     pub cpu_ms: f64,
     /// The longest chain of dependent GETs that this node made for it. Those of peers are not logged.
     pub rounds: f64,
+    /// The data files that it read.
+    pub files: f64,
     pub waits: Waits,
     /// Of its tasks on other nodes, added up.
     pub waits_on_peers: Waits,
@@ -111,12 +113,14 @@ pub fn join<'a>(queries: &'a [Query], logs: &[Vec<u8>]) -> Vec<Accounted<'a>> {
 /// The waits are those of the slower.
 fn side_by_side(one: Account, other: Account) -> Account {
     let (cpu_ms, rounds) = (one.cpu_ms + other.cpu_ms, one.rounds.max(other.rounds));
+    let files = one.files + other.files;
     let slower = std::cmp::max_by(one, other, |a, b| {
         a.waits.total().total_cmp(&b.waits.total())
     });
     Account {
         cpu_ms,
         rounds,
+        files,
         ..slower
     }
 }
@@ -178,6 +182,7 @@ fn add_line(node: usize, line: &str, requests: &mut BTreeMap<u64, Logged>) -> Op
     let cpu_ms = number("cpu_ms")? + number("peers_cpu_ms").unwrap_or(0);
     let (elapsed_ms, rounds, own_waits) =
         (number("elapsed_ms")?, number("rounds")?, waits("waits")?);
+    let files = number("files_read")?;
 
     let logged = requests.entry(number("request")?).or_default();
     logged.during = start..end;
@@ -186,6 +191,7 @@ fn add_line(node: usize, line: &str, requests: &mut BTreeMap<u64, Logged>) -> Op
     account.node = node;
     account.cpu_ms += cpu_ms as f64;
     account.rounds += rounds as f64;
+    account.files += files as f64;
     account.waits.add(&own_waits);
     (account.waits_on_peers).add(&waits("waits_on_peers").unwrap_or_default());
     Some(())
@@ -243,6 +249,6 @@ mod tests {
         assert_eq!(cpu.collect_vec(), cases.map(|it| it.2));
         let forwarded = accounts[3].as_ref().unwrap();
         let found = (forwarded.node, forwarded.rounds, forwarded.waits.total());
-        assert_eq!(found, (1, 2.0, 43.0));
+        assert_eq!((found, forwarded.files), ((1, 2.0, 43.0), 1.0));
     }
 }

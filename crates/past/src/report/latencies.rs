@@ -81,6 +81,7 @@ struct Costs {
     share_logged: f64,
     mean_cpu_ms: f64,
     mean_rounds: f64,
+    mean_files: f64,
     /// See [`least_ms`].
     least_p50_ms: Wait,
     least_p99_ms: Wait,
@@ -180,7 +181,7 @@ impl Latencies {
 
     pub fn write(&self, bounds: Bounds, f: &mut fmt::Formatter) -> fmt::Result {
         const COLUMNS: &str = "queries | failed | over 500 ms | p50 ms | p99 ms | least p50 | least p99 \
-                               | CPU ms | rounds | logged | GETs | MB";
+                               | CPU ms | rounds | files | logged | GETs | MB";
         let kinds = self.kinds.iter().map(|it| {
             let (name, waits) = (it.measured.kind.name(), shares(&it.slowest_waits, 2));
             format!("{name} | {} | {waits}", it.cells())
@@ -239,6 +240,7 @@ impl Group {
                 share_logged: accounts.len() as f64 / queries.len() as f64,
                 mean_cpu_ms: mean(|it| it.cpu_ms),
                 mean_rounds: mean(|it| it.rounds),
+                mean_files: mean(|it| it.files),
                 least_p50_ms,
                 least_p99_ms,
             }),
@@ -250,11 +252,11 @@ impl Group {
         let costs = self
             .costs
             .as_ref()
-            .map_or("? | ? | ? | ? | 0%".into(), |it| {
+            .map_or("? | ? | ? | ? | ? | 0%".into(), |it| {
                 let (p50, p99, logged) =
                     (it.least_p50_ms, it.least_p99_ms, it.share_logged * 100.0);
-                let (cpu, rounds) = (it.mean_cpu_ms, it.mean_rounds);
-                format!("{p50} | {p99} | {cpu:.0} | {rounds:.1} | {logged:.0}%")
+                let (cpu, rounds, files) = (it.mean_cpu_ms, it.mean_rounds, it.mean_files);
+                format!("{p50} | {p99} | {cpu:.0} | {rounds:.1} | {files:.0} | {logged:.0}%")
             });
         let it = &self.measured;
         let (queries, failed, slow) = (
