@@ -18,10 +18,10 @@ use super::{Objects, copy_of, lose_all, node_with_grace, put_all, stop};
 use crate::bed::{Bed, eventually, metric, node};
 use crate::records::{DAY, attributes, log, logs_of, now, numbered, span, spans_of};
 
-const IDS: [&str; 2] = ["ids/", "id-copies/"];
+pub(super) const IDS: [&str; 2] = ["ids/", "id-copies/"];
 const MILLISECOND: u64 = 1_000_000;
 
-async fn merged(objects: &Objects, exports: &[Export]) -> Objects {
+pub(super) async fn merged(objects: &Objects, exports: &[Export]) -> Objects {
     let story = async |bed: &Bed| {
         store_all(bed, exports).await;
         settle(bed).await;
@@ -36,7 +36,7 @@ async fn send_all(bed: &Bed, exports: &[Export]) {
     }
 }
 
-fn without_the_file_of(rows: u64, store: &Objects) -> Objects {
+pub(super) fn without_the_file_of(rows: u64, store: &Objects) -> Objects {
     let mut store = store.clone();
     store.retain(|path, bytes| {
         let name = ObjectName::parse(path).filter(|_| path.starts_with("data/"));
