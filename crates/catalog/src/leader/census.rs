@@ -184,14 +184,15 @@ fn may_have_rows(
 
 /// Brings the `census` up to date after each tick. It sends no request while no rule is idle.
 pub async fn keep_taking(context: &Context, census: &Mutex<Census>) {
-    let (mut versions, mut last_tick) = (context.replica.subscribe(), None);
+    let mut last_tick = None;
     while let Some(state) = context.replica.get() {
         let tick = state.head().timeline.last_tick();
         if std::mem::replace(&mut last_tick, tick) != tick {
             take(context, census, state).await;
         } else {
+            let next = state.version().next();
             drop(state);
-            versions.changed().await.ok();
+            context.replica.reached(next).await;
         }
     }
 }
