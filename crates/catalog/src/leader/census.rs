@@ -190,7 +190,7 @@ pub async fn keep_taking(context: &Context, census: &Mutex<Census>) {
         if std::mem::replace(&mut last_tick, tick) != tick {
             take(context, census, state).await;
         } else {
-            let next = state.version().next();
+            let next = Version(state.version().0 + 1);
             drop(state);
             context.replica.reached(next).await;
         }
