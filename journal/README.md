@@ -54,6 +54,7 @@ These eight, in order, explain why Stratum has its shape.
 | [following.md](following.md), [the-collector-without-files.md](the-collector-without-files.md) | shipping files as they grow, and why the Collector no longer does |
 | [following-through-races.md](following-through-races.md) | the follower's races with logrotate, and the model that found them |
 | [following-by-patterns.md](following-by-patterns.md) | why the follower no longer guesses at rotated names, and when it asks for a pattern |
+| [an-id-for-each-line.md](an-id-for-each-line.md) | the node joins the lines of a stack trace, after it has decided which are new |
 | [stack-traces.md](stack-traces.md) | joining lines into one log, without storing a line of a growing file twice |
 | [trace-ids-of-logs.md](trace-ids-of-logs.md) | one reader of traces' ids for every input |
 | [logs-without-line-feeds.md](logs-without-line-feeds.md) | reading JSON arrays and lines that end in a return, without moving any other line's uid |

@@ -1,6 +1,6 @@
 # Joining stack traces
 
-[docs/inputs.md](../docs/inputs.md#stack-traces) has the rules. The grammar is `crates/logparse/src/stack_traces.rs`, and what keeps a file's lines from being stored twice is `crates/shipper/src/file_identity/boundaries.rs`.
+[docs/inputs.md](../docs/inputs.md#stack-traces) has the rules. The grammar is `crates/logparse/src/stack_traces.rs`. The last line's uid and the boundaries that are described here caused KN107, and were replaced by [an id for each line](an-id-for-each-line.md).
 
 ## The problem
 

@@ -7,7 +7,7 @@ An independent test of the changes since release 0.3, by a reader who wrote none
 | what | since | outcome |
 |---|---|---|
 | The start of a stack trace was lost if its rest was stored first, the run was killed, and `--state-dir` was lost. A link that stalls large requests showed it, for a load and for a follower | new | Fixed: [the rest waits for its start](stack-traces.md#the-rest-waits-for-its-start) |
-| A follower that restarts within a stack trace of over 256 KiB stores some of its lines again. It counts the length from the 512 lines that it parses again, and so divides the trace elsewhere | new | Open, in [KN107](bugs/KN107-the-first-lines-of-a-stack-trace.md) |
+| A follower that restarts within a stack trace of over 256 KiB stores some of its lines again. It counts the length from the 512 lines that it parses again, and so divides the trace elsewhere | new | Fixed later, with [KN107](bugs/fixed/KN107-the-first-lines-of-a-stack-trace.md) |
 | A double click on Save overruled a conflict. The first click fetched the other person's change, and the second replaced it before the warning could be read | new | Fixed, for dashboards and rules |
 | A 64-bit trace id, without its zeros or in a `traceparent`, missed logs that mention it with 32 digits: it found 68 of 92 | 0.3 found fewer | Fixed |
 | A purge of a bare number of 13 digits or more also takes logs that have it with leading zeros, since it may be a trace's id. `4111111111111` took `order 0004111111111111` | new | Fixed: a decimal number has no other spellings (KN122) |

@@ -18,8 +18,8 @@ Found on release 0.3, or while its bugs were fixed. VA are of kinds that people 
 | [KN104](fixed/KN104-a-purged-log-returns-under-its-key.md) | A purged log returns in a cut retry under its own key | fixed at level 3 |
 | [KN105](KN105-a-purged-line-returns.md) | A purged line returns by syslog or `/api/v1/lines` | fixed; for syslog it is a stated limit |
 | [KN106](fixed/KN106-a-restore-revives-sessions.md) | A restore revives sessions that were signed out | fixed |
-| [KN107](KN107-the-first-lines-of-a-stack-trace.md) | The first lines of one stack trace can be doubled or left out | partly fixed; the rest is open; caused by a fix |
 | [KN108](fixed/KN108-a-left-out-document-is-created.md) | A bulk document that is left out has a successful item | fixed |
+| [KN107](fixed/KN107-the-first-lines-of-a-stack-trace.md) | The first lines of one stack trace can be doubled or left out | ended by a redesign; caused by a fix |
 | [KN109](fixed/KN109-a-certain-retry-counts-as-rejected.md) | A certain retry was counted as rejected | fixed; caused by a fix |
 | [KN110](KN110-writes-wait-for-lost-ids.md) | Writes without a time wait while lost ids are restored | open |
 | [KN111](KN111-a-node-passed-its-memory.md) | A node reached 9.3 GB of its 8 GiB | open |

@@ -17,12 +17,13 @@ use stratum_model::{Nanos, Version};
 use stratum_wire::message;
 
 use crate::{
-    Id, IdKind, IdSet, Identity, Ids, Item, Part, Receipt, Selection, Shape, StoredAs,
+    Id, IdKind, IdSet, Identity, Ids, Item, Join, Part, Receipt, Selection, Shape, StoredAs,
     stored_as::StoredAsColumns,
 };
 
 mod columns;
 mod held_rows;
+mod joined;
 mod places;
 mod requests;
 mod row_marks;
@@ -90,8 +91,10 @@ struct RequestIds {
     further: Ids,
     /// Each tie's row and id, and its `copies` above the two bits of `has_identity` and `is_certain`.
     ties: Vec<(u32, Id, u32)>,
+    /// The kept rows that the file has within the kept row before them (`joined`).
+    joins: Vec<Join>,
 }
-message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details, 7 accepted, 8 legacy_ids, 9 ranks, 10 scattered_pairs, 11 twins, 12 surplus, 13 former_ids, 14 former_ranks, 15 has_key, 16 stored_as, 17 further, 18 ties });
+message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details, 7 accepted, 8 legacy_ids, 9 ranks, 10 scattered_pairs, 11 twins, 12 surplus, 13 former_ids, 14 former_ranks, 15 has_key, 16 stored_as, 17 further, 18 ties, 19 joins });
 
 impl FileIds {
     /// For the file of the rows that `selection` keeps of `requests`.
@@ -170,6 +173,7 @@ impl FileIds {
                 has_key: request.has_idempotency_key,
                 further,
                 ties: request.parts.iter().filter_map(requests::tie_of).collect(),
+                joins: (request.joined_logs(kept.as_deref()).flat_map(|it| it.1)).collect(),
             }
         };
         let count: usize = requests
@@ -254,6 +258,7 @@ impl FileIds {
     /// The same, for a file that loses its `repeats`, which has an entry for each of its rows. It has a say in how
     /// a `stored` record is stored only if it keeps that row.
     pub fn into_ids_without(mut self, repeats: &[bool], stored: &Ids) -> Ids {
+        let repeats = self.by_record(repeats);
         let (mut repeats, mut kept_times) = (repeats.iter(), HashSet::new());
         let (mut with_rows, mut records) = (HashSet::new(), HashSet::new());
         for request in &self.requests {
@@ -309,7 +314,7 @@ impl FileIds {
         self.requests.retain(|request| {
             let rows = (0..request.rows as usize).filter(|&row| request.is_kept(row));
             let start = end;
-            end += rows.count();
+            end += rows.count() - request.joins.len();
             !(start..end).any(&is_left_out)
         });
         if self.requests.len() < count {
@@ -340,9 +345,10 @@ impl FileIds {
                 && ranks.all(|&rank| (rank as usize) < records)
                 && request.twins.iter().all(|it| it.0.max(it.1) < request.rows)
                 && request.ties.iter().all(|it| it.0 < request.rows)
-                && request.all_ids().all(is_sound);
+                && request.all_ids().all(is_sound)
+                && request.has_sound_joins();
             let left_out = request.kept.iter().filter(|is_kept| !**is_kept).count();
-            is_sound.then(|| u64::from(request.rows) - left_out as u64)
+            is_sound.then(|| u64::from(request.rows) - (left_out + request.joins.len()) as u64)
         };
         self.requests.is_empty()
             || self.requests.iter().map(count).sum::<Option<u64>>() == Some(rows)

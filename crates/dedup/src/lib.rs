@@ -53,7 +53,7 @@ pub use known::Known;
 pub use matches::Match;
 pub use receipt::{Notes, Receipt};
 pub use record_ids::{
-    Identity, IdentityBuilder, Part, Shape, Side, TooManyIds,
+    Identity, IdentityBuilder, Join, Part, Shape, Side, TooManyIds,
     line::{named_line, strip_line},
     tombstone_delivery,
 };

@@ -106,6 +106,19 @@ impl Receipt {
         self
     }
 
+    /// For a record that is stored within that `row`. A revised receipt still takes in the times of the last.
+    pub(crate) fn moved_to(mut self, row: StoredAs) -> Self {
+        let mut times = TimeRange {
+            min: row.time,
+            max: row.time,
+        };
+        if self.notes.revision > 0 {
+            times = times.hull(self.times());
+        }
+        (self.oldest_row, self.newest_row) = (times.min, times.max);
+        self.stored_as(row)
+    }
+
     /// From its oldest row to its newest.
     pub(crate) fn times(self) -> TimeRange {
         TimeRange {

@@ -33,6 +33,7 @@ use self::block::{Block, Record};
 pub(crate) use self::neighbours::Neighbour;
 pub use self::{
     builder::IdentityBuilder,
+    joins::Join,
     neighbours::{Side, tombstone_delivery},
 };
 use crate::{
@@ -45,6 +46,7 @@ mod block;
 mod builder;
 mod deliveries;
 mod former;
+pub(crate) mod joins;
 mod keyed;
 mod neighbours;
 mod pairs;
@@ -104,6 +106,8 @@ pub struct Identity {
     pub(crate) has_holes: bool,
     /// Of each row. Empty unless any has an id that covers no time.
     pub(crate) classes: Vec<RowClass>,
+    /// In order.
+    pub(crate) joins: Vec<Join>,
     /// The service of its rows from each of these on.
     services: Vec<(u32, Box<str>)>,
 }
@@ -384,6 +388,7 @@ impl Identity {
             + capacity_bytes(&self.rejected_neighbours)
             + capacity_bytes(&self.services)
             + capacity_bytes(&self.classes)
+            + capacity_bytes(&self.joins)
     }
 }
 

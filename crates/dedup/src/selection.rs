@@ -9,6 +9,7 @@ use stratum_model::{Expiry, Rejection};
 use crate::{
     Findings, IdKind, IdSet, Identity, Ids, Known, Search, Shape,
     decide::{Fate, View, decide},
+    record_ids::joins,
 };
 
 /// What is new in a batch.
@@ -188,6 +189,7 @@ fn with_families(
     requests: &[&Identity],
     kept_rows: &[Option<Vec<bool>>],
 ) -> Arc<Ids> {
+    joins::describe_rows(&mut ids, requests, kept_rows);
     let parts = std::iter::zip(requests, kept_rows).flat_map(|(request, kept)| {
         request.parts.iter().map(move |part| {
             let lacks_a_row = kept

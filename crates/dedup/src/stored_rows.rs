@@ -3,7 +3,7 @@
 //! A record that states its time is found by its row (`equal_rows`). Any other has another time at each try, so
 //! only its id can find it. The row of such a record has a value in the column `_name`: those of its ids that
 //! do not follow from its other columns, each as 32 characters of Base64. For a log with a uid that came without
-//! a key, that is none.
+//! a key, that is none. A row of several lines has the ids of them all.
 
 use ahash::AHashMap;
 use base64::{Engine, prelude::BASE64_STANDARD_NO_PAD as BASE64};
@@ -40,8 +40,10 @@ impl Identity {
     ) -> impl Iterator<Item = Option<String>> {
         let mut ids = self.ids_for_names().sorted_unstable().peekable();
         (0..).zip(shows_uid).map(move |(row, shows_uid)| {
-            let follows =
-                shows_uid && self.rows[row as usize].names_itself && !self.has_idempotency_key;
+            let follows = shows_uid
+                && self.rows[row as usize].names_itself
+                && !self.has_idempotency_key
+                && !self.is_joined(row);
             let mut name = None;
             while let Some((_, Id { time, hash })) = ids.next_if(|it| it.0 == row) {
                 let name = name.get_or_insert_with(String::new);

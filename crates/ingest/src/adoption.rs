@@ -21,6 +21,7 @@ use tokio::time::sleep;
 
 use crate::{
     flush::ASK_TIMEOUT,
+    joined_lines::rest_of_bodies,
     row_finder::{Answer, RowFinder, Subject},
 };
 
@@ -99,6 +100,11 @@ pub(crate) async fn adopt(
         .sorted_by_key(|it| it.0)
         .map(|it| it.1)
         .collect_vec();
+    let rows = flush.ids.by_record(&rows);
+    // From here on, a row's place is that of its first record.
+    let rows_of_records = flush.ids.rows_of_records().collect_vec();
+    let first_record = |place| rows_of_records.partition_point(|it| it < place);
+    let places = places.iter().map(first_record).collect_vec();
     let mut requests = flush.ids.identities(&rows);
     let answer = ask(catalog, &flush.entry, &mut requests).await?;
     let horizon = answer.known.horizon;
@@ -212,7 +218,7 @@ async fn select(
 async fn upload_rest(
     catalog: &Catalog,
     store: &Store,
-    Flush { entry, whole, .. }: Flush,
+    Flush { entry, whole, ids }: Flush,
     (requests, selection): (&[Identity], &Selection),
     name: ObjectName,
 ) -> Result<Option<Entry>, Error> {
@@ -227,13 +233,19 @@ async fn upload_rest(
     if !repeats.contains(&false) {
         return Ok(None);
     }
+    let rows = ids.by_row(repeats.iter().copied());
     let mut ids = FileIds::of(&requests.iter().collect_vec(), selection, Some(name.began));
     ids.uploaded_as = Some(name.unique);
     let lineage = Lineage {
         ids: stratum_wire::encode(&ids).into(),
         ..Lineage::default()
     };
-    let encode = move || stratum_format::flush_without_repeats(&entry, &whole, &repeats, &lineage);
+    let encode = move || -> Result<_, Error> {
+        let bodies = rest_of_bodies(&entry, &whole, &repeats)?;
+        Ok(stratum_format::flush_without_repeats(
+            &entry, &whole, &rows, &bodies, &lineage,
+        )?)
+    };
     let file = tokio::task::spawn_blocking(encode).await??;
     catalog.check_name(&name).await?;
     let rest = file.entry(name);

@@ -55,6 +55,7 @@ use crate::{
     duplicates::Duplicates,
     in_flight::{InFlight, Load},
     intake::{Request, too_many_ids},
+    joined_lines::keep,
     pressure::Pressure,
     purged_ids::PurgedIds,
     retry_check::{Claim, RetryChecker, Verified},
@@ -487,8 +488,11 @@ impl Flusher {
     ) -> Result<Option<EncodedFile>, WriteError> {
         let requests: Vec<_> = members
             .iter()
-            .map(|member| member.request.parts.clone())
             .zip(kept_rows)
+            .map(|(Member { request, .. }, kept)| {
+                let logs = Vec::from_iter(request.identity.joined_logs(kept.as_deref()));
+                (request.parts.clone(), kept, logs)
+            })
             .collect();
         let is_degraded = self.pressure.calls_for_degraded_flush(Instant::now());
         metrics::counter!("stratum_ingest_degraded_files_total").increment(is_degraded.into());
@@ -496,7 +500,7 @@ impl Flusher {
         let job = move || {
             let rows: Vec<_> = requests
                 .into_iter()
-                .flat_map(|(parts, kept)| keep(parts, kept))
+                .flat_map(|(parts, kept, logs)| keep(parts, kept, &logs))
                 .collect();
             let lineage = Lineage {
                 replaces,
@@ -662,20 +666,6 @@ fn withdraw_abandoned(members: &mut Vec<Member>) {
 
 fn identities(members: &[Member]) -> Vec<&Identity> {
     members.iter().map(|it| &it.request.identity).collect()
-}
-
-/// What is `kept` of one request's rows, which run on through its `parts`. None of those is left
-/// empty.
-fn keep(parts: Vec<Rows>, kept: Option<Vec<bool>>) -> Vec<Rows> {
-    let Some(kept) = kept else { return parts };
-    let mut rest = &kept[..];
-    let select = |part: Rows| {
-        let kept = rest
-            .split_off(..part.len())
-            .expect("every row is either kept or not");
-        kept.contains(&true).then(|| part.select(kept))
-    };
-    parts.into_iter().filter_map(select).collect()
 }
 
 fn refuse(members: Vec<Member>, error: WriteError) {

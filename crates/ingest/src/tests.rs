@@ -39,6 +39,7 @@ mod adoption;
 mod dropped_rows;
 mod equal_rows;
 mod flushes;
+mod joined_lines;
 mod late_retries;
 mod purges;
 mod retry_checks;

@@ -176,7 +176,8 @@ fn decode(
                 .or_else(|| parameters.service.clone());
             content.host = content.host.take().or_else(|| parameters.host.clone());
             // Without a name or a time it has no identity, whatever its text.
-            let sent = match (&names, record.tag) {
+            let last_line = record.further_lines.last().map_or(record.tag, |it| it.tag);
+            let sent = match (&names, last_line) {
                 (Some(names), (line, None)) => Sent::Named(names.of_line(line)),
                 (Some(names), (line, Some(end))) => Sent::Named(names.of_part(line, end)),
                 (None, _) => Sent::Unnamed(Log::default()),

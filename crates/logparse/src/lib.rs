@@ -50,7 +50,7 @@ pub use self::{
     line::{Message, certain_time, value_of},
     members::Members,
     parser::{Parser, pieces},
-    record::Record,
+    record::{FurtherLine, Record},
     splitter::{Splitter, without_break},
     stamp::{Calendar, DateOrder},
     text::{is_control, of_bytes as text_of_bytes},

@@ -169,7 +169,7 @@ impl Message {
         self.content.settle_time(time);
         self.content.settle_level(self.level);
         Record {
-            is_rest: false,
+            further_lines: Vec::new(),
             time,
             body: self
                 .content

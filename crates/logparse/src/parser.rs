@@ -15,7 +15,7 @@ use crate::{
     limits::{LINE_BYTES_MAX, RECORD_BYTES_MAX},
     line::LineReader,
     order::Order,
-    record::Record,
+    record::{FurtherLine, Record},
     repeated_hour,
     stack_traces::{StackTraces, Verdict},
     stamp::Calendar,
@@ -67,6 +67,8 @@ pub struct Parser<T> {
     /// The last of the `records` wait for their times and levels, one for each of these.
     offers: Vec<Offer>,
     records: Vec<Record<T>>,
+    /// Of the `records`.
+    lines: usize,
     waiting_bytes: usize,
     settled_bytes: usize,
 }
@@ -91,14 +93,15 @@ impl<T> Parser<T> {
             after_hole: None,
             offers: Vec::new(),
             records: Vec::new(),
+            lines: 0,
             waiting_bytes: 0,
             settled_bytes: 0,
         }
     }
 
-    /// How many have not been taken, without one that the next line may join.
-    pub fn records(&self) -> usize {
-        self.records.len()
+    /// How many are in records that have not been taken, without one that the next line may join.
+    pub fn lines(&self) -> usize {
+        self.lines
     }
 
     /// Of those records, roughly.
@@ -133,8 +136,7 @@ impl<T> Parser<T> {
         self.open.is_some() && self.stack_traces.is_within_trace()
     }
 
-    /// No line joins the last log. If the next would have, it begins one that the others join, and that ends where
-    /// this would have.
+    /// No line joins the last log. If the next would have, it begins one that the others join.
     pub fn end_log(&mut self) {
         if let Some(OpenLog {
             offer, mut record, ..
@@ -190,8 +192,8 @@ impl<T> Parser<T> {
     }
 
     /// Adds a line with its line break, or a piece of a long one, of up to [`LINE_BYTES_MAX`].
-    /// A blank line makes no record. The parts of a cut line make one, and so do a line and its stack trace.
-    /// It has the last one's tag.
+    /// A blank line makes no record. The parts of a cut line make one, with the last one's tag, and so do a line and
+    /// its stack trace.
     pub fn push(&mut self, piece: &[u8], tag: T) {
         // The hole that `copytruncate` or a crash leaves is no part of a line.
         let text = &piece[piece.iter().take_while(|it| **it == 0).count()..];
@@ -241,6 +243,7 @@ impl<T> Parser<T> {
         let waiting = self
             .records
             .split_off(self.records.len() - self.offers.len());
+        self.lines = waiting.iter().map(|it| 1 + it.further_lines.len()).sum();
         mem::replace(&mut self.records, waiting)
     }
 
@@ -261,9 +264,13 @@ impl<T> Parser<T> {
             let (stream, written) = containers::unwrapped(&text, &content);
             verdict = self.stack_traces.judge(stream, written);
             if let (Verdict::Joins, Some(open)) = (verdict, &mut self.open) {
-                open.record.body.extend(["\n", written]);
-                open.record.tag = tag;
-                open.offer.has_stack_trace |= open.is_whole && !written.is_empty();
+                open.record.body.push('\n');
+                if !written.is_empty() {
+                    let (start, time) = (open.record.body.len(), None);
+                    (open.record.further_lines).push(FurtherLine { start, time, tag });
+                    open.record.body.push_str(written);
+                    open.offer.has_stack_trace |= open.is_whole;
+                }
                 return;
             }
         }
@@ -276,8 +283,8 @@ impl<T> Parser<T> {
             time: None,
             body: content.take_message().unwrap_or(text),
             content,
-            is_rest: verdict != Verdict::Begins,
             tag,
+            further_lines: Vec::new(),
         };
         match self.stack_traces.is_open() {
             true => {
@@ -304,6 +311,7 @@ impl<T> Parser<T> {
 
     fn add(&mut self, offer: Offer, record: Record<T>) {
         self.waiting_bytes += bytes_of(&record.body, &record.content);
+        self.lines += 1 + record.further_lines.len();
         self.offers.push(offer);
         self.records.push(record);
         if self.waiting_bytes >= AHEAD_BYTES {
@@ -324,10 +332,12 @@ impl<T> Parser<T> {
         for (record, reading) in self.records[first..].iter_mut().zip(readings) {
             let (content, bytes) = (&mut record.content, &mut self.waiting_bytes);
             *bytes -= bytes_of(&record.body, content);
-            record.time = match self.spreads_equal_times {
+            let mut next_time = || match self.spreads_equal_times {
                 true => reading.time.map(|it| self.order.next(it)),
                 false => reading.time,
             };
+            record.time = next_time();
+            (record.further_lines.iter_mut()).for_each(|it| it.time = next_time());
             content.settle_time(record.time);
             content.settle_level(reading.level);
             self.settled_bytes += bytes_of(&record.body, content);

@@ -12,7 +12,18 @@ pub struct Record<T> {
     /// The whole line with any stack trace after it, or the message of a JSON object.
     pub body: String,
     pub content: Content,
-    /// It is the rest of a stack trace whose start was too long, or [was ended](crate::Parser::end_log) early.
-    pub is_rest: bool,
+    /// That of its first line.
+    pub tag: T,
+    /// The other lines of the body, but for blank ones.
+    pub further_lines: Vec<FurtherLine<T>>,
+}
+
+/// A line of a stack trace, within the record of the line before it.
+#[derive(Debug)]
+pub struct FurtherLine<T> {
+    /// Where its text begins in the body. Line feeds come before that.
+    pub start: usize,
+    /// That which it would have as a record.
+    pub time: Option<Nanos>,
     pub tag: T,
 }

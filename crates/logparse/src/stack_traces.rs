@@ -8,11 +8,8 @@
 //! | one that is indented or blank, and what a language puts between frames | a stack trace |
 //! | what a dying program prints first, such as `panic: nil` | nothing |
 //!
-//! A line is judged by itself and by those before it, so no reader's cut can change a verdict. No flag and no other
-//! part of the parser has a say either, since a joined log is known by its last line.
-//!
-//! Invariant: a later release may join more lines, but never fewer. The first lines of a stored log would be
-//! stored again.
+//! A line is judged by itself and by those before it. The rules may change from release to release, since each line
+//! of a file has its own uid however it is joined.
 
 use std::sync::LazyLock;
 
@@ -22,6 +19,8 @@ use crate::{fields::without_colours, limits::LINE_BYTES_MAX};
 
 /// A level or a clock is sought no further in a line.
 const HEADER_BYTES: usize = 128;
+/// Of one log. Each takes an id.
+const LINES_MAX: usize = 10_000;
 
 macro_rules! patterns {
     ($($(#[$doc:meta])* $name:ident = $($form:literal)|+;)*) => {$(
@@ -95,7 +94,7 @@ enum State {
 pub enum Verdict {
     Begins,
     Joins,
-    /// It would join, but that log is as long as a line may be.
+    /// It would join, but that log is as long as a line may be, or has too many lines.
     Overflows,
 }
 
@@ -105,7 +104,9 @@ pub struct StackTraces {
     state: State,
     /// Of a container.
     stream: Option<&'static str>,
+    /// Of the current log.
     bytes: usize,
+    lines: usize,
 }
 
 impl StackTraces {
@@ -129,17 +130,17 @@ impl StackTraces {
         let plain = without_colours(line);
         let text = plain.trim_end().as_bytes();
         let next = (stream == self.stream).then(|| self.state_if_joined(text));
+        let is_full = self.bytes + line.len() >= LINE_BYTES_MAX || self.lines == LINES_MAX;
         let (verdict, state) = match next.flatten() {
             None => (Verdict::Begins, state_after_first(text)),
-            Some(state) if self.bytes + line.len() >= LINE_BYTES_MAX => (Verdict::Overflows, state),
+            Some(state) if is_full => (Verdict::Overflows, state),
             Some(state) => (Verdict::Joins, state),
         };
-        let before = if verdict == Verdict::Joins {
-            self.bytes + 1
-        } else {
-            0
+        (self.bytes, self.lines) = match verdict {
+            Verdict::Joins => (self.bytes + 1 + line.len(), self.lines + 1),
+            _ => (line.len(), 1),
         };
-        (self.state, self.stream, self.bytes) = (state, stream, before + line.len());
+        (self.state, self.stream) = (state, stream);
         verdict
     }
 

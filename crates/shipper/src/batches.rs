@@ -28,13 +28,10 @@ pub fn is_full(records: u64, bytes: usize) -> bool {
 
 /// Calls `send` with each request. If reading fails, the lines before
 /// that are sent. If some bytes are no text, all others are, and then it fails.
-///
-/// `save_boundary` is given the count of a file's lines before its last log is sent, if more lines could join that.
 pub fn cut(
     lines: Lines,
     encoder: &mut Encoder,
     is_pipe: bool,
-    mut save_boundary: impl FnMut(u64) -> io::Result<()>,
     mut send: impl FnMut(Request) -> io::Result<()>,
 ) -> io::Result<()> {
     let (mut sieve, mut noise_bytes) = (Sieve::default(), 0);
@@ -79,9 +76,6 @@ pub fn cut(
                 if encoder.holds_stack_trace() {
                     encoder.forget_log();
                 }
-            }
-            if encoder.wait_for_next_line().is_some() || encoder.holds_cut_line() {
-                save_boundary(encoder.lines())?;
             }
         }
         let mut log_due = encoder.wait_for_next_line().map(|it| last_run_at + it);

@@ -51,7 +51,7 @@ fn show(path: &Path, options: parsing::Options) -> Result<()> {
         parser.joins_stack_traces = !splitter.splits(&piece);
         splitter.push(&piece, |_| number, |text, tag| parser.push(text, tag));
         number += u64::from(piece.ends_with(b"\n"));
-        if parser.records() >= PARSED_LINES_MAX {
+        if parser.lines() >= PARSED_LINES_MAX {
             print(parser.take(Sequel::Lines))?;
         }
     }
@@ -74,7 +74,7 @@ fn json_of(record: Record<u64>) -> String {
     let content = record.content;
     let time = record.time.map(DateTime::from_timestamp_nanos);
     let row = json!({
-        "line": record.tag,
+        "line": record.further_lines.last().map_or(record.tag, |it| it.tag),
         "time": time.map(|it| it.to_rfc3339_opts(SecondsFormat::Nanos, true)),
         "level": content.level_text.and_then(|it| Some(stratum_model::Level::from_text(&it)?.name())),
         "service": content.service,

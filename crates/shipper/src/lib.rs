@@ -9,7 +9,8 @@
 //! and `follow` goes on.
 //!
 //! Invariant: no uid depends on how `request` and `logparse` read a line. So those can be mended without
-//! storing any file again. A log of several lines has the uid of its last (`file_identity::boundaries`).
+//! storing any file again. The lines of a stack trace are sent with a uid each, and the node joins those
+//! that it lacks.
 
 mod batches;
 mod blocks;

@@ -6,7 +6,6 @@ use std::{
     ops::ControlFlow::{Break, Continue},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex},
     thread,
     time::Duration,
 };
@@ -25,7 +24,7 @@ use tokio::{
 
 use super::{
     batches,
-    file_identity::{self, Context, FileId, Identified, LoadState, Verdict},
+    file_identity::{self, Context, Identified, LoadState, Verdict},
     kubelet::Container,
     request::{Encoder, Request},
     setup::{Setup, raise_open_files_limit, state_failure},
@@ -43,8 +42,6 @@ struct Load {
     /// Of the logs that the node accepts.
     age_max: Duration,
     totals: Totals,
-    /// Once a file has been named.
-    state: Option<Arc<Mutex<LoadState>>>,
 }
 
 /// The outer error ends the run. The inner says why only some of this input, or none, is stored.
@@ -63,7 +60,6 @@ pub async fn run(paths: &[PathBuf], setup: Setup) -> Result<()> {
         setup,
         age_max,
         totals: Totals::default(),
-        state: None,
     };
     // Each file is open until it is loaded.
     let files_at_once = raise_open_files_limit();
@@ -157,14 +153,11 @@ fn progress_of(path: &Path) -> ProgressBar {
 }
 
 impl Load {
-    fn identify(&mut self, paths: &[&Path]) -> io::Result<Vec<io::Result<Option<Identified>>>> {
+    fn identify(&self, paths: &[&Path]) -> io::Result<Vec<io::Result<Option<Identified>>>> {
         if paths.is_empty() {
             return Ok(Vec::new());
         }
-        let mut state = self.setup.load_state()?;
-        let files = identify(paths, &mut state);
-        self.state = Some(Arc::new(state.into()));
-        files
+        identify(paths, &mut self.setup.load_state()?)
     }
 
     async fn pipe(&mut self, path: &Path) -> Loaded {
@@ -180,7 +173,7 @@ impl Load {
         let progress = progress_of(path);
         let grace = stop::Grace::begin();
         let lines = Lines::of_pipe(path.to_owned(), progress.clone());
-        let outcome = self.upload(name, lines, encoder, None, progress).await;
+        let outcome = self.upload(name, lines, encoder, true, progress).await;
         if let Some(signal) = grace.end().filter(|_| outcome.is_ok()) {
             let error = outcome.ok().and_then(io::Result::err);
             let stored = format!("{} stored", counted(self.totals.stored, "line"));
@@ -203,8 +196,7 @@ impl Load {
         encoder.look_ahead_in(&file.source);
         let progress = progress_of(path);
         let lines = file.source.lines(path.to_owned(), progress.clone());
-        self.upload(path, lines, encoder, Some(file.known.id), progress)
-            .await
+        self.upload(path, lines, encoder, false, progress).await
     }
 
     /// Every line that is read is in a request, and this ends well only once each has been answered.
@@ -213,18 +205,10 @@ impl Load {
         name: &Path,
         lines: Lines,
         mut encoder: Encoder,
-        file: Option<FileId>,
+        is_pipe: bool,
         progress: ProgressBar,
     ) -> Loaded {
         let (sender, mut requests) = mpsc::channel(1);
-        let (is_pipe, in_state) = (file.is_none(), file.zip(self.state.clone()));
-        let save_boundary = move |lines| {
-            in_state.iter().try_for_each(|(id, state)| {
-                let saved =
-                    (state.lock().expect("no holder panics")).save_boundaries(&[(*id, lines)]);
-                saved.map_err(|error| io::Error::other(state_failure(error)))
-            })
-        };
         // Not one of the runtime's threads, which it would wait for at the end: this one may be waiting
         // for stdin.
         thread::spawn(move || {
@@ -232,7 +216,7 @@ impl Load {
                 (sender.blocking_send(Continue(request)))
                     .map_err(|_| io::ErrorKind::BrokenPipe.into())
             };
-            let outcome = batches::cut(lines, &mut encoder, is_pipe, save_boundary, send);
+            let outcome = batches::cut(lines, &mut encoder, is_pipe, send);
             (sender.blocking_send(Break((outcome, encoder.unread_times())))).ok();
         });
 
@@ -247,13 +231,12 @@ impl Load {
                 retries.retry(|| export.send(&client)).await
             }
         };
-        let mut waiting = None;
         while end.is_none() || !in_flight.is_empty() {
-            let has_room = waiting.is_none() && in_flight.len() < REQUESTS_IN_FLIGHT_MAX;
+            let has_room = in_flight.len() < REQUESTS_IN_FLIGHT_MAX;
             tokio::select! {
                 next = requests.recv(), if end.is_none() && has_room => {
                     match next.expect("the reader says when it has ended") {
-                        Continue(request) => waiting = Some(request),
+                        Continue(request) => drop(in_flight.spawn(send(request))),
                         Break(ended) => end = Some(ended),
                     }
                 }
@@ -261,10 +244,6 @@ impl Load {
                     let sent = sent.expect("sending does not panic");
                     self.totals.add(sent.inspect_err(|_| progress.finish_and_clear())?);
                 }
-            }
-            let may_go = |it: &mut Request| in_flight.is_empty() || !it.begins_with_rest();
-            if let Some(request) = waiting.take_if(may_go) {
-                in_flight.spawn(send(request));
             }
         }
         progress.finish_and_clear();

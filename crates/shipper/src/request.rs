@@ -10,11 +10,11 @@ use opentelemetry_proto::tonic::{
 };
 use prost::Message;
 use serde_json::Value;
-use stratum_logparse::{Calendar, Parser, Record, Sequel, Splitter};
+use stratum_logparse::{Calendar, Content, Parser, Record, Sequel, Splitter};
 use stratum_model::Nanos;
 
 use super::{
-    file_identity::{Boundaries, Uid, Uids},
+    file_identity::{Uid, Uids},
     parsing,
     source::Source,
 };
@@ -31,7 +31,8 @@ pub struct Encoder {
     pub resource: Vec<(&'static str, String)>,
     /// For the attribute `log.file.name` of each log.
     pub file_name: Option<String>,
-    pub boundaries: Boundaries,
+    /// So many lines may have been sent by a release that read `[]` as text.
+    pub earlier_lines: u64,
     /// So many lines come before the last that began a log while nothing else was held.
     lines_before_log: u64,
     calendar: Calendar,
@@ -64,7 +65,7 @@ impl Encoder {
             host,
             resource: Vec::new(),
             file_name: None,
-            boundaries: Boundaries::NONE,
+            earlier_lines: 0,
             lines_before_log: 0,
             calendar,
             splitter: Splitter::default(),
@@ -92,9 +93,9 @@ impl Encoder {
         self.parser.forget_refused_time();
     }
 
-    /// In the open request.
+    /// In the open request, where each line of a stack trace counts.
     pub fn records(&self) -> u64 {
-        self.parser.records() as u64
+        self.parser.lines() as u64
     }
 
     /// Of the open request, roughly.
@@ -128,7 +129,7 @@ impl Encoder {
         self.parser.holds_stack_trace()
     }
 
-    /// See [`Parser::end_log`]. A file needs a [boundary](Boundaries) for that.
+    /// See [`Parser::end_log`].
     pub fn end_log(&mut self) {
         self.parser.end_log();
     }
@@ -143,11 +144,6 @@ impl Encoder {
         self.uids.as_ref().map_or(0, |it| it.fingerprint.lines())
     }
 
-    /// Whether the last log ends here, and has yet to be taken.
-    pub fn is_at_boundary(&self) -> bool {
-        self.wait_for_next_line().is_some() && self.boundaries.is_after(self.lines())
-    }
-
     /// At least so many lines are in closed requests, with no log partly so.
     pub fn closed_lines(&self) -> u64 {
         match self.holds_cut_line() || self.wait_for_next_line().is_some() {
@@ -157,19 +153,11 @@ impl Encoder {
         }
     }
 
-    fn end_log_at_boundary(&mut self) {
-        if self.is_at_boundary() {
-            self.end_log();
-        }
-    }
-
-    /// Has the next `piece` read as any earlier sender of it did.
+    /// Has the next `piece` divided as any earlier sender of it did.
     fn prepare_for(&mut self, piece: &[u8]) {
-        self.end_log_at_boundary();
-        let is_separate = self.boundaries.is_separate(self.lines());
-        self.splitter.accepts_empty_arrays = !is_separate;
-        // No boundary can lie between the parts of a piece.
-        self.parser.joins_stack_traces = !is_separate && !self.splitter.splits(piece);
+        self.splitter.accepts_empty_arrays = self.lines() >= self.earlier_lines;
+        // A position counts pieces, so it could not lie between two logs within one.
+        self.parser.joins_stack_traces = !self.splitter.splits(piece);
     }
 
     pub fn uids(&mut self) -> &mut Uids {
@@ -208,7 +196,7 @@ impl Encoder {
 
     /// For a piece of a file that is not to be sent.
     pub fn skip(&mut self, piece: &[u8]) {
-        self.splitter.accepts_empty_arrays = !self.boundaries.is_separate(self.lines());
+        self.splitter.accepts_empty_arrays = self.lines() >= self.earlier_lines;
         match self.splitter.is_active() {
             true => (self.splitter).push(piece, uids_in(piece, &mut self.uids), |_, _| ()),
             false => self.uids().skip(piece),
@@ -217,7 +205,6 @@ impl Encoder {
 
     /// Closes the open request. If lines follow, some may wait for the next.
     pub fn take_request(&mut self, sequel: Sequel) -> Request {
-        self.end_log_at_boundary();
         if sequel == Sequel::End {
             (self.splitter).finish(|text, uid| self.parser.push(text, uid));
         }
@@ -245,13 +232,8 @@ fn uids_in(piece: &[u8], uids: &mut Option<Uids>) -> impl FnMut(Option<usize>) -
 
 impl Request {
     pub fn records(&self) -> u64 {
-        self.records.len() as u64
-    }
-
-    /// Whether its first log is the rest of a stack trace. It is then [sent](Boundaries) only once the requests before
-    /// it are answered.
-    pub fn begins_with_rest(&self) -> bool {
-        self.records.first().is_some_and(|it| it.is_rest)
+        let further = self.records.iter().flat_map(|it| &it.further_lines);
+        (self.records.len() + further.filter(|it| it.tag.is_some()).count()) as u64
     }
 
     /// Of the records that have one, in their order.
@@ -266,20 +248,25 @@ impl Request {
         let mut timed: BTreeMap<Origin, Vec<LogRecord>> = BTreeMap::new();
         for mut record in self.records {
             let origin = (record.content.service.take(), record.content.host.take());
-            let (uid, is_timed) = (record.tag.take(), record.time.is_some());
-            let mut log = log_of(record);
-            if let Some(name) = &self.file_name
-                && !log.attributes.iter().any(|it| it.key == FILE_NAME_KEY)
-            {
-                (log.attributes).push(attribute(FILE_NAME_KEY.into(), name.as_str().into()));
-            }
-            if let Some(uid) = uid {
-                uid.attach(&mut log);
-            }
-            match untimed.last_mut() {
-                _ if is_timed => timed.entry(origin).or_default().push(log),
-                Some((last, logs)) if *last == origin => logs.push(log),
-                _ => untimed.push((origin, vec![log])),
+            let logs = match record.time {
+                Some(_) => timed.entry(origin).or_default(),
+                None => match untimed.last_mut() {
+                    Some((last, logs)) if *last == origin => logs,
+                    _ => &mut untimed.push_mut((origin, Vec::new())).1,
+                },
+            };
+            let further = take_further_lines(&mut record);
+            for (separator, mut line) in [(None, record)].into_iter().chain(further) {
+                let uid = line.tag.take();
+                let log = logs.push_mut(log_of(line));
+                if let Some(name) = &self.file_name
+                    && !log.attributes.iter().any(|it| it.key == FILE_NAME_KEY)
+                {
+                    (log.attributes).push(attribute(FILE_NAME_KEY.into(), name.as_str().into()));
+                }
+                if let Some(uid) = uid {
+                    uid.attach(log, separator);
+                }
             }
         }
         let by_origin = untimed.into_iter().chain(timed);
@@ -313,6 +300,33 @@ impl Request {
         };
         request.encode_to_vec()
     }
+}
+
+/// Makes a record of each further line that has a uid, so that the node can join those that are new to it. Each comes
+/// with the line feeds before it, and has what it needs of the first line in case that is stored already.
+fn take_further_lines(
+    record: &mut Record<Option<Uid>>,
+) -> impl Iterator<Item = (Option<String>, Record<Option<Uid>>)> + use<> {
+    let (first, mut lines) = (&record.content, Vec::new());
+    let stream = Vec::from_iter(first.attributes.iter().find(|it| it.0 == "stream").cloned());
+    while let Some(line) = record.further_lines.pop_if(|it| it.tag.is_some()) {
+        let body = record.body.split_off(line.start);
+        let separator = record
+            .body
+            .split_off(record.body.trim_end_matches('\n').len());
+        let mut content = Content::default();
+        (content.trace_id, content.span_id) = (first.trace_id, first.span_id);
+        (content.level_text, content.attributes) = (first.level_text.clone(), stream.clone());
+        let line = Record {
+            time: line.time,
+            body,
+            content,
+            tag: line.tag,
+            further_lines: Vec::new(),
+        };
+        lines.push((Some(separator), line));
+    }
+    lines.into_iter().rev()
 }
 
 fn log_of<T>(record: Record<T>) -> LogRecord {

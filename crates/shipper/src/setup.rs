@@ -44,7 +44,7 @@ impl Setup {
             Some(Uids::new(&file.label, owner)),
         );
         encoder.resource = container.map(|it| it.attributes()).unwrap_or_default();
-        encoder.boundaries = file.boundaries.clone();
+        encoder.earlier_lines = file.earlier_lines.unwrap_or(u64::MAX);
         encoder
     }
 

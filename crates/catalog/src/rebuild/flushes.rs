@@ -42,6 +42,8 @@ pub struct Flushed<'a> {
     pub set_aside: HashMap<ObjectName, Option<Vec<bool>>>,
     /// Those in question that have repeats, as in [`Recovered::repeats`].
     pub repeats: HashMap<ObjectName, Vec<bool>>,
+    /// The sound ones in question of which a row of several lines has some repeats, with a value for each record.
+    pub repeated_lines: HashMap<ObjectName, Vec<bool>>,
     /// Whether a file's id counts only if that file has all its rows.
     pub may_lack_rows: bool,
 }
@@ -131,7 +133,11 @@ pub(super) async fn compare<'a>(
         for (upload, ids) in batch.iter().zip(&own) {
             let may_repeat_old = floor.is_some_and(|it| ids.asked_after < Some(it));
             let is_doubtful = may_repeat_old && !ids.is_empty();
-            let (file, mut repeats) = (&upload.entry.object, hold(upload, ids));
+            let (file, records) = (&upload.entry.object, hold(upload, ids));
+            let mut repeats = ids.by_row(records.iter().copied());
+            if inventory.is_sound(file) && ids.by_record(&repeats) != records {
+                plan.flushed.repeated_lines.insert(file.clone(), records);
+            }
             // Only the commit of its file acknowledges a request without an id.
             let is_given_up = inventory.markers.abandoned.contains(file)
                 || inventory.knows_all_acks && peer_names.contains(file);

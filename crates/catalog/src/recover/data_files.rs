@@ -24,8 +24,14 @@ pub trait DataFiles: Lineages {
     /// The ids that follow from its rows. See [`stratum_dedup::StoredRowIds`].
     async fn row_ids(&self, file: &Entry) -> Result<Vec<Ids>>;
     /// Uploads as `output` the rows of `input` that are not `repeats`. Its lineage must be that of
-    /// a merge.
-    async fn cut(&self, input: &Arc<Entry>, repeats: &[bool], output: ObjectName) -> Result<Entry>;
+    /// a merge. Rows of several lines lose the `repeated_lines`, which are empty or have a value for each record.
+    async fn cut(
+        &self,
+        input: &Arc<Entry>,
+        repeats: &[bool],
+        repeated_lines: &[bool],
+        output: ObjectName,
+    ) -> Result<Entry>;
 
     /// Reads the tombstones of a purge. `None` if they are damaged.
     async fn tombstones(&self, object: &ObjectName) -> Result<Option<Box<dyn Tombstones>>>;

@@ -3,7 +3,6 @@
 use std::{collections::HashSet, sync::Arc};
 
 use futures::TryStreamExt;
-use itertools::Itertools;
 use stratum_model::{Entry, Kind, ObjectName, Tenant};
 
 use super::{
@@ -29,17 +28,17 @@ impl Recovery {
         }
     }
 
-    /// Keeps what is left of a file without its `repeats`.
+    /// Keeps what is left of a file without its `repeats` and its repeated `lines`.
     pub(super) async fn keep_rest(
         &mut self,
-        (file, repeats): (Arc<Entry>, &[bool]),
+        (file, repeats, lines): (Arc<Entry>, &[bool], &[bool]),
         is_doubtful: bool,
         surviving: &SurvivingObjects,
         context: &Context,
         files: &dyn DataFiles,
     ) -> Result<()> {
         let origin = file.object.clone();
-        let rest = cut(file, repeats, surviving, context, files).await?;
+        let rest = cut(file, repeats, lines, surviving, context, files).await?;
         self.origins
             .extend(rest.as_ref().map(|it| (it.object.clone(), origin)));
         self.keep(rest, is_doubtful);
@@ -67,17 +66,17 @@ impl Recovery {
                 let found = files.repeats(&entry, &others, Equality::OnlyName);
                 self.add_repeats(&mut repeats, found.await?);
             }
-            self.keep_rest((entry, &repeats), true, surviving, context, files)
+            self.keep_rest((entry, &repeats, &[]), true, surviving, context, files)
                 .await?;
         }
         Ok(())
     }
 
-    /// Keeps flushes that may never have been committed, each with its repeats so far and whether it is
+    /// Keeps flushes that may never have been committed, each with its repeats and repeated lines so far and whether it is
     /// doubtful. They come last, since the other files may have given rows up to them.
     pub(super) async fn add_uploads(
         &mut self,
-        uploads: Vec<(&Upload, Vec<bool>, bool)>,
+        mut uploads: Vec<(&Upload, Vec<bool>, Vec<bool>, bool)>,
         surviving: &SurvivingObjects,
         context: &Context,
         files: &dyn DataFiles,
@@ -90,12 +89,13 @@ impl Recovery {
             .filter(|it| it.is_flushed());
         let flushes: HashSet<_> = flushes.map(|it| &it.entry.object).collect();
         merged.retain(|it| it.object.kind == Kind::Data && !flushes.contains(&it.object));
-        let found =
-            retried_records(&uploads.iter().map(|it| it.0).collect_vec(), &merged, files).await?;
-        for ((upload, mut repeats, is_doubtful), found) in uploads.into_iter().zip(found) {
+        let (sought, mut lines): (Vec<_>, Vec<_>) =
+            (uploads.iter_mut().map(|it| (it.0, &mut it.2))).unzip();
+        let found = retried_records(&sought, &mut lines, &merged, files).await?;
+        for ((upload, mut repeats, lines, is_doubtful), found) in uploads.into_iter().zip(found) {
             self.add_repeats(&mut repeats, found);
             self.keep_rest(
-                (upload.entry.clone(), &repeats),
+                (upload.entry.clone(), &repeats, &lines),
                 is_doubtful,
                 surviving,
                 context,
@@ -133,6 +133,8 @@ impl Recovery {
                 let found = files.repeats(&entry, &file.overlaps, Equality::Record);
                 self.add_repeats(&mut repeats, found.await?);
             }
+            let lines = foreign.flushed.repeated_lines.get(&entry.object);
+            let lines = lines.map_or(&[][..], |it| it);
             let is_same_file = |it: &&Upload| it.entry.object == entry.object;
             let upload = surviving.foreign.uploads.iter().find(is_same_file);
             let flush = upload.filter(|it| it.is_flushed());
@@ -147,7 +149,7 @@ impl Recovery {
                 };
                 self.add_repeats(&mut repeats, found);
             }
-            self.keep_rest((entry, &repeats), true, surviving, context, files)
+            self.keep_rest((entry, &repeats, lines), true, surviving, context, files)
                 .await?;
         }
         Ok(())
@@ -171,7 +173,7 @@ impl Recovery {
             };
             self.add_repeats(&mut repeats, found);
             if repeats.contains(&false) {
-                let rest = files.cut(entry, &repeats, renamed.object).await?;
+                let rest = files.cut(entry, &repeats, &[], renamed.object).await?;
                 self.keep(Some(Arc::new(rest)), true);
             }
         }
@@ -214,18 +216,21 @@ async fn repeats_of_flush(
 async fn cut(
     file: Arc<Entry>,
     repeats: &[bool],
+    lines: &[bool],
     surviving: &SurvivingObjects,
     context: &Context,
     files: &dyn DataFiles,
 ) -> Result<Option<Arc<Entry>>> {
-    match (repeats.contains(&true), repeats.contains(&false)) {
-        (false, _) => Ok(Some(file)),
-        (true, false) => Ok(None),
-        (true, true) => {
-            let output = new_name(&file.object.tenant, surviving, context);
-            Ok(Some(Arc::new(files.cut(&file, repeats, output).await?)))
-        }
+    if repeats.contains(&true) && !repeats.contains(&false) {
+        return Ok(None);
     }
+    if !repeats.contains(&true) && lines.is_empty() {
+        return Ok(Some(file));
+    }
+    let output = new_name(&file.object.tenant, surviving, context);
+    Ok(Some(Arc::new(
+        files.cut(&file, repeats, lines, output).await?,
+    )))
 }
 
 /// It is below the new floor, so that no later recovery opens it.

@@ -113,8 +113,13 @@ impl<'a> Rebuilt<'a> {
             if let Some(left_out) = plan.flushed.set_aside.get_mut(&entry.object) {
                 *left_out = Some(repeats.clone());
             }
+            let lines = plan
+                .flushed
+                .repeated_lines
+                .remove(&entry.object)
+                .unwrap_or_default();
             if let Some(&upload) = in_question.get(&entry.object) {
-                uploads.push((upload, repeats, file.is_doubtful));
+                uploads.push((upload, repeats, lines, file.is_doubtful));
                 continue;
             }
             if file.is_doubtful && inventory.markers.has(&entry.object) {
@@ -123,7 +128,7 @@ impl<'a> Rebuilt<'a> {
             }
             recovery
                 .keep_rest(
-                    (entry, &repeats),
+                    (entry, &repeats, &lines),
                     file.is_doubtful,
                     surviving,
                     context,

@@ -23,9 +23,10 @@ use crate::{
 const BATCH_ROWS_MAX: u64 = 1 << 20;
 
 /// For each row of each of the `uploads`, whether one of the `merged` files has its record.
-/// Those must be sound, and be kept as they are.
+/// Those must be sound, and be kept as they are. Adds to the [repeated `lines`](DataFiles::cut) of each upload.
 pub(super) async fn retried_records(
     uploads: &[&Upload],
+    lines: &mut [&mut Vec<bool>],
     merged: &[Arc<Entry>],
     files: &dyn DataFiles,
 ) -> Result<Vec<Vec<bool>>> {
@@ -44,6 +45,7 @@ pub(super) async fn retried_records(
         let is_timeless = Vec::from_iter(ids.iter().map(|it| it.has_timeless_names()));
         let mut repeats = Vec::from_iter(batch.iter().map(none));
         let mut rivals = vec![Vec::new(); batch.len()];
+        let lines = &mut lines[all.len()..];
         for file in merged {
             let may_share = |&at: &usize| {
                 let upload = &batch[at].entry;
@@ -62,12 +64,19 @@ pub(super) async fn retried_records(
             }
             for named in files.row_ids(file).await? {
                 for &at in &candidates {
-                    let found = repeats[at].iter_mut().zip(ids[at].rows_named_in(&named));
+                    let found = ids[at].records_named_in(&named);
+                    lines[at].resize(found.len(), false);
+                    let found = lines[at].iter_mut().zip(found);
                     found.for_each(|(is_repeat, is_found)| *is_repeat |= is_found);
                 }
             }
         }
         for (at, rivals) in rivals.iter_mut().enumerate() {
+            let rows = ids[at].by_row(lines[at].iter().copied());
+            if ids[at].by_record(&rows) == *lines[at] {
+                lines[at].clear();
+            }
+            std::iter::zip(&mut repeats[at], rows).for_each(|(all, it)| *all = it);
             rivals.retain(|it| may_share_rows(it, &batch[at].entry));
             if !rivals.is_empty() && repeats[at].contains(&false) {
                 let equal = files.repeats(&batch[at].entry, rivals, Equality::Record);

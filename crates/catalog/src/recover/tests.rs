@@ -46,7 +46,7 @@ impl DataFiles for Flushes {
         unreachable!()
     }
 
-    async fn cut(&self, _: &Arc<Entry>, _: &[bool], _: ObjectName) -> Result<Entry> {
+    async fn cut(&self, _: &Arc<Entry>, _: &[bool], _: &[bool], _: ObjectName) -> Result<Entry> {
         unreachable!()
     }
 }

@@ -379,7 +379,7 @@ impl Tombstones for Recovered {
         Ok(Some(Rewrite {
             input: input.clone(),
             output: match verdicts.contains(&false) {
-                true => Some(files.cut(input, &verdicts, name).await?.into()),
+                true => Some(files.cut(input, &verdicts, &[], name).await?.into()),
                 false => None,
             },
             removed: Region::of(purged.iter().map(|it| ("", it.time))),

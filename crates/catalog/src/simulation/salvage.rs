@@ -455,7 +455,13 @@ impl DataFiles for Files {
         ))))
     }
 
-    async fn cut(&self, input: &Arc<Entry>, repeats: &[bool], output: ObjectName) -> Result<Entry> {
+    async fn cut(
+        &self,
+        input: &Arc<Entry>,
+        repeats: &[bool],
+        _: &[bool],
+        output: ObjectName,
+    ) -> Result<Entry> {
         self.0.note("recovery that cuts a file");
         let bucket = SimulatedBucket::new(self.0.clone(), OPERATOR);
         let rows = bucket.download(input.object.clone()).await?;

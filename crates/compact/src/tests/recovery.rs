@@ -99,7 +99,7 @@ fn merged(
         let mut rows = EqualRows::of(&input.0, &input.1).unwrap();
         rows.find_in(&output.0, &output.1).unwrap();
         let repeats = rows.repeats();
-        let cut = || without_repeats(&input.0, &input.1, &repeats).unwrap();
+        let cut = || without_repeats(&input.0, &input.1, &repeats, &Default::default()).unwrap();
         let rest = (repeats.contains(&false)).then(|| lines(&stored(&cut(), false)));
         assert_eq!(rest.unwrap_or_default(), expected);
     }
@@ -132,7 +132,7 @@ fn a_file_is_cut_in_far_less_memory_than_its_rows_take() {
     };
     let (entry, bytes) = flush((0..3000).map(|row| (0, line(row))));
     let repeats = Vec::from_iter((0..3000).map(|row| row % 10 == 0));
-    let cut = || without_repeats(&entry, &bytes, &repeats).unwrap();
+    let cut = || without_repeats(&entry, &bytes, &repeats, &Default::default()).unwrap();
     let file = Pool::new(150 << 20).open(0).run(cut).unwrap();
     assert_eq!(stored(&file, false).0.rows, 2700);
 }

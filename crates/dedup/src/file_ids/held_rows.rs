@@ -46,10 +46,10 @@ impl HeldRows {
 
     /// Adds a file. Returns, for each of its rows, whether a file that was added before holds it.
     pub fn add(&mut self, file: &FileIds) -> Vec<bool> {
-        self.add_yielding(file, &LatestStamps::default())
+        file.by_row(self.add_yielding(file, &LatestStamps::default()))
     }
 
-    /// The same, but a row that has a later stamp among the `latest` is a repeat too, and cancels none.
+    /// The same for each of its [records](FileIds::by_row), but one that has a later stamp among the `latest` is a repeat too, and cancels none.
     pub fn add_yielding(&mut self, file: &FileIds, latest: &LatestStamps) -> Vec<bool> {
         let held: Vec<_> = file
             .requests

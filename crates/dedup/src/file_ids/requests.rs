@@ -32,8 +32,8 @@ pub(super) fn tie_of(part: &Part) -> Option<(u32, Id, u32)> {
 }
 
 impl FileIds {
-    /// The requests of a file that [stands alone](Self::stands_alone), and has these `rows` in the order in which they
-    /// were given to it. They lack the halves of their pairs and their rejected neighbours.
+    /// The requests of a file that [stands alone](Self::stands_alone), and has these `rows`, one for
+    /// [each record](Self::by_record). They lack the halves of their pairs and their rejected neighbours.
     pub fn identities(&self, mut rows: &[UploadedRow]) -> Vec<Identity> {
         let of_request = |request: &RequestIds| {
             let rows = rows
@@ -55,6 +55,10 @@ impl RequestIds {
                 .collect(),
             false => self.details.0.clone(),
         };
+        identity.joins.clone_from(&self.joins);
+        for at in self.joins.iter().map(|it| it.row as usize) {
+            identity.rows[at].time = uploaded[at].time;
+        }
         for part in &self.ids.0 {
             let shape = match part.shape {
                 _ if part.kind == IdKind::Request => {

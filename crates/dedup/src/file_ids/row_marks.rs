@@ -11,7 +11,9 @@ use crate::{
 impl FileIds {
     /// For each of the file's rows, whether it lies under no id at all.
     pub fn rows_without_ids(&self) -> impl Iterator<Item = bool> {
-        self.rows_in(|_, _| true).into_iter().map(|has_id| !has_id)
+        self.by_row(self.records_in(|_, _| true))
+            .into_iter()
+            .map(|has_id| !has_id)
     }
 
     /// For each of the file's rows, whether it is under one of the `stored` ids: its own, or that of a
@@ -35,13 +37,13 @@ impl FileIds {
             let rows = rows.into_iter().enumerate();
             all.extend(rows.filter(|it| request.is_kept(it.0)).map(|it| it.1));
         }
-        all
+        self.by_row(all)
     }
 
     /// For each of the file's rows, whether it is a record that is stored elsewhere, given which of them
     /// are `equal` to such a row, with their deliveries. In a block, that takes all its logs or a certain piece.
     pub fn same_records(&self, equal: &[bool]) -> Vec<bool> {
-        let equal = if self.has_deliveries { equal } else { &[] };
+        let equal = self.by_record(if self.has_deliveries { equal } else { &[] });
         let (mut all, mut equal) = (Vec::new(), equal.iter());
         for request in &self.requests {
             let is_equal = |row| request.is_kept(row) && equal.next() == Some(&true);
@@ -62,12 +64,12 @@ impl FileIds {
             let rows = rows.into_iter().enumerate();
             all.extend(rows.filter(|it| request.is_kept(it.0)).map(|it| it.1));
         }
-        all
+        self.by_row(all)
     }
 
-    /// For each of the file's rows, whether it names itself by one of the `named` ids, at whatever time.
-    pub fn rows_named_in(&self, named: &Ids) -> Vec<bool> {
-        self.rows_in(|_, part| part.shape == Shape::Named && named[part.kind].contains(part.id))
+    /// For each of the file's [records](Self::by_row), whether it names itself by one of the `named` ids, at whatever time.
+    pub fn records_named_in(&self, named: &Ids) -> Vec<bool> {
+        self.records_in(|_, part| part.shape == Shape::Named && named[part.kind].contains(part.id))
     }
 
     /// Those of the rows that came under a key, in a block without an identity.
@@ -98,10 +100,10 @@ impl FileIds {
         !self.requests.is_empty()
             && self.revised.is_empty()
             && self.requests.iter().all(|it| it.kept.is_empty())
-            && !self.rows_in(is_known).contains(&false)
+            && !self.records_in(is_known).contains(&false)
     }
 
-    fn rows_in(&self, counts: impl Fn(&RequestIds, &Part) -> bool) -> Vec<bool> {
+    fn records_in(&self, counts: impl Fn(&RequestIds, &Part) -> bool) -> Vec<bool> {
         let mut all = Vec::new();
         for request in &self.requests {
             let mut rows = vec![false; request.rows as usize];

@@ -2,7 +2,7 @@
 
 use stratum_model::{Log, Origin, Value, attribute};
 
-use super::{PARTS_MAX, capacity_bytes, first_bytes, line, sent_time};
+use super::{PARTS_MAX, capacity_bytes, first_bytes, joins::OpenLog, line, sent_time};
 use crate::{
     digest::{Hasher, SERVICE_KEY, Tag},
     evidence::Row,
@@ -15,6 +15,7 @@ pub(super) struct Block {
     pub rows: Vec<Row>,
     pub records: Vec<Record>,
     pub aliases: line::Aliases,
+    pub open_log: Option<OpenLog>,
     pub names_instance: bool,
     pub states_service: bool,
     pub origin: OriginHashes,

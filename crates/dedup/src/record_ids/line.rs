@@ -4,11 +4,12 @@
 //! another log. A loader therefore ends the log's attributes with [`KEY`], which is not stored:
 //!
 //! ```text
-//! stratum.line = [name, ...]
+//! stratum.line = [name, separator, ...]
 //! ```
 //!
 //! - `name` alone identifies the log in its tenant. If it is unset, the `log.record.uid` is the
 //!   name. If it is set, a uid is the program's own, and the log has that uid's usual id as well.
+//! - If `separator` is a text of line feeds, the log continues the line before it (`joins`).
 //! - Further items are ignored.
 
 use ahash::AHashMap;
@@ -40,19 +41,30 @@ pub(super) struct Line<'l, 'a> {
     log: &'l Log<'a>,
     name: &'l Value<'a>,
     own_uid: Option<&'l Value<'a>>,
+    /// The length of its separator.
+    line_feeds: Option<usize>,
 }
 
 impl<'l, 'a> Line<'l, 'a> {
     pub fn of(log: &'l Log<'a>) -> Option<Self> {
-        let name = match log.attributes.last()? {
-            (key, Value::Array(items)) if key == KEY => items.first()?,
+        let (name, rest) = match log.attributes.last()? {
+            (key, Value::Array(items)) if key == KEY => items.split_first()?,
             _ => return None,
         };
         let (name, own_uid) = match value_of(&log.attributes, UID_KEY) {
             uid if is_blank(name) => (uid?, None),
             uid => (name, uid),
         };
-        Some(Self { log, name, own_uid })
+        let line_feeds = match rest.first() {
+            Some(Value::Text(it)) if it.bytes().all(|it| it == b'\n') => Some(it.len()),
+            _ => None,
+        };
+        Some(Self {
+            log,
+            name,
+            own_uid,
+            line_feeds,
+        })
     }
 }
 
@@ -83,6 +95,9 @@ impl IdentityBuilder {
         time: Nanos,
         verdict: Result<(), Rejection>,
     ) {
+        if let (Value::Text(text), Ok(())) = (&line.log.body, verdict) {
+            self.note_line(text.len(), line.line_feeds);
+        }
         let (Self { hasher, block, .. }, log) = (&mut *self, line.log);
         if let Some(uid) = line.own_uid.filter(|_| verdict.is_ok()) {
             let service = hasher.service_of_uid(origin);

@@ -16,7 +16,7 @@ use super::{
     writer::{FileWriter, Purpose},
 };
 use crate::{
-    EncodedFile, FormatError, Likeness, Row, Rows,
+    EncodedFile, Fixed, FormatError, Likeness, Row, Rows,
     rows::{Source, sorted},
 };
 
@@ -112,13 +112,14 @@ impl RowHashes {
 }
 
 /// A file again, as if merged, less the rows that are `repeats`. Those must leave some. It decodes one
-/// row group at a time.
+/// row group at a time. Some rows get other `bodies`, by their places among the `repeats`.
 pub fn without_repeats(
     entry: &Arc<Entry>,
     whole: &Bytes,
     repeats: &[bool],
+    bodies: &HashMap<usize, String>,
 ) -> Result<EncodedFile, FormatError> {
-    let writer = write_rest(entry, whole, repeats, drop)?;
+    let writer = write_rest(entry, whole, repeats, bodies, drop)?;
     let lineage = Lineage::of_merge([entry]);
     writer.finish(&lineage::seal(&lineage, 0, std::iter::empty())?)
 }
@@ -128,12 +129,13 @@ pub fn flush_without_repeats(
     entry: &Entry,
     whole: &Bytes,
     repeats: &[bool],
+    bodies: &HashMap<usize, String>,
     lineage: &Lineage,
 ) -> Result<EncodedFile, FormatError> {
     let kept = Vec::from_iter((0..repeats.len()).filter(|&at| !repeats[at]));
     let mut positions = Vec::new();
     let note = |given| positions.push(kept.partition_point(|&it| it < given) as u32);
-    let writer = write_rest(entry, whole, repeats, note)?;
+    let writer = write_rest(entry, whole, repeats, bodies, note)?;
     writer.finish(&lineage::seal(
         lineage,
         kept.len() as u64,
@@ -146,6 +148,7 @@ fn write_rest(
     entry: &Entry,
     whole: &Bytes,
     repeats: &[bool],
+    bodies: &HashMap<usize, String>,
     mut note: impl FnMut(usize),
 ) -> Result<FileWriter, FormatError> {
     let mut positions = positions(entry, whole)?;
@@ -161,7 +164,9 @@ fn write_rest(
         if !kept.contains(&true) {
             continue;
         }
-        let source = Source::new(rows.select(&kept), |map, key| schema.layout.slot(map, key));
+        let body = |(row, given)| Some((row, Fixed::Body, bodies.get(given)?.clone()));
+        let rows = (rows.select(&kept)).with_texts(given.iter().enumerate().filter_map(body));
+        let source = Source::new(rows, |map, key| schema.layout.slot(map, key));
         let places = sorted(&[(source.table(), 0..source.table().len())]);
         places.iter().for_each(|it| note(given[it.row as usize]));
         let mut rest = &places[..];

@@ -89,7 +89,7 @@ fn the_rows_that_a_purge_or_a_recovery_leaves_keep_theirs() {
     let purged = without_rows(&entry, &bytes, &Odd, usize::MAX).unwrap();
     assert_eq!(read(&stored(&purged.unwrap().file.unwrap())), expected);
     let repeats = Vec::from_iter((0..100).map(|it| it % 2 == 1));
-    let cut = without_repeats(&entry, &bytes, &repeats).unwrap();
+    let cut = without_repeats(&entry, &bytes, &repeats, &Default::default()).unwrap();
     assert_eq!(read(&stored(&cut)), expected);
 }
 

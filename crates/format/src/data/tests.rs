@@ -213,7 +213,7 @@ fn late_rows_lie_apart_beside_the_footer_and_a_merge_leaves_no_trace_of_that() {
     let (sent, batches) = random_batches(5, 30_000);
     let flush = |began| stored(&encode_flush(&batches, &Lineage::default(), false, began).unwrap());
     let (together, apart) = (flush(None), flush(Some(HOUR + 3 * SECOND)));
-    let again = stored(&without_repeats(&apart.0, &apart.1, &[]).unwrap());
+    let again = stored(&without_repeats(&apart.0, &apart.1, &[], &Default::default()).unwrap());
     for (entry, bytes) in [&apart, &again] {
         let (late, footer) = (
             entry.late.clone().unwrap(),
@@ -531,7 +531,7 @@ fn an_input_less_the_rows_of_one_output_is_what_the_other_outputs_have_of_it() {
             std::iter::zip(&mut in_shares, found).for_each(|(all, it)| *all += u8::from(it));
         }
         assert!(repeats.iter().map(|it| u8::from(*it)).eq(in_shares));
-        let rest = without_repeats(&input.0, &input.1, &repeats).unwrap();
+        let rest = without_repeats(&input.0, &input.1, &repeats, &Default::default()).unwrap();
         let window = TimeRange::window(entry.times.hull().min, HOUR);
         sent.retain(|(_, span)| !window.covers(TimeRange::at(span.start)));
         assert!(sent.len() < 2900);

@@ -1,6 +1,9 @@
-//! Leaving some rows out, as when they turn out to be stored already.
+//! Leaving some rows out, or parts of them, as when they turn out to be stored already.
 
-use super::{Pairs, Rows, Table, Values};
+use std::sync::Arc;
+
+use super::{Cell, Pairs, Rows, Table, Values};
+use crate::Fixed;
 
 impl Rows {
     /// The rows for which `kept` is true. It has one value for each row.
@@ -23,6 +26,22 @@ impl Rows {
             fixed: table.fixed.iter().map(column).collect(),
             attribute_maps: table.attribute_maps.each_ref().map(map),
         })
+    }
+
+    /// Replaces some values, each given by its row and its column, which must hold text. It copies rows that are shared.
+    #[must_use]
+    pub fn with_texts(self, texts: impl IntoIterator<Item = (usize, Fixed, String)>) -> Self {
+        let mut table = Arc::unwrap_or_clone(self.0);
+        for (row, column, text) in texts {
+            let cell = table.store(&text);
+            let Values::Texts(cells) = &mut table.fixed[column as usize] else {
+                unreachable!("{column:?} holds no text")
+            };
+            cells.resize(cells.len().max(row + 1), Cell::NULL);
+            cells[row] = cell;
+        }
+        table.text.shrink_to_fit();
+        table.into()
     }
 }
 

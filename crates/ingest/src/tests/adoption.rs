@@ -8,7 +8,7 @@ use super::*;
 
 type Objects = Vec<(String, Bytes)>;
 
-async fn copy_of(bucket: &Arc<FaultyStore>) -> Objects {
+pub(super) async fn copy_of(bucket: &Arc<FaultyStore>) -> Objects {
     let (bucket, mut objects) = (Store::from_object_store(bucket.clone()).raw(), Vec::new());
     for object in bucket.list(None).try_collect::<Vec<_>>().await.unwrap() {
         let found = bucket.get_opts(&object.location, Default::default()).await;
@@ -52,7 +52,7 @@ async fn files_and_backup(level: Level) -> [Objects; 3] {
 }
 
 /// A node that has started on the `objects`, which arrived in this order.
-async fn started_on(objects: Objects) -> Cluster {
+pub(super) async fn started_on(objects: Objects) -> Cluster {
     let bucket = Arc::<FaultyStore>::default();
     let raw = Store::from_object_store(bucket.clone()).raw();
     for (path, bytes) in objects {
@@ -64,7 +64,7 @@ async fn started_on(objects: Objects) -> Cluster {
 }
 
 /// The numbers of files and rows afterwards.
-async fn adopt(cluster: &Cluster) -> (u64, u64) {
+pub(super) async fn adopt(cluster: &Cluster) -> (u64, u64) {
     let store = Store::from_object_store(cluster.bucket.clone());
     adopt_uploads(cluster.catalog.clone(), store).await;
     cluster.stored().await

@@ -14,7 +14,7 @@ impl Cluster {
         self.member_of(service, logs)
     }
 
-    fn member_of(
+    pub(super) fn member_of(
         &self,
         service: &'static str,
         logs: impl IntoIterator<Item = Log<'static>>,

@@ -76,15 +76,29 @@ fn last_lines(lines: &[&str], end: Option<usize>) -> Vec<usize> {
     let stored = logs.iter().flat_map(|it| it.body.lines());
     let written = lines.iter().copied();
     assert!((stored.filter(|it| !it.is_empty())).eq(written.filter(|it| !it.is_empty())));
-    logs.iter().map(|it| it.tag).collect()
+    let mut tags = Vec::new();
+    for log in &logs {
+        tags.push(log.tag);
+        for line in &log.further_lines {
+            assert!(log.body[line.start..].starts_with(lines[line.tag]));
+            tags.push(line.tag);
+        }
+    }
+    assert!(
+        (0..lines.len())
+            .filter(|it| !lines[*it].is_empty())
+            .eq(tags)
+    );
+    let last_line = |it: &crate::Record<usize>| it.further_lines.last().map_or(it.tag, |it| it.tag);
+    logs.iter().map(last_line).collect()
 }
 
-/// So a reader that does not know of that end finds the log stored.
 #[test]
 fn to_end_a_log_early_moves_the_end_of_no_other() {
     let frame = format!("\tat {}()", "x".repeat(LINE_BYTES_MAX / 5));
     let long = vec![("".to_owned(), vec![frame; 12].join("\n"))];
     assert_eq!(last_lines(&lines_of(&long), None), [3, 7, 11]);
+    assert_eq!(last_lines(&["\tat a()"; 10_002], None), [9_999, 10_001]);
     for logs in sources().into_iter().chain([long]) {
         let lines = lines_of(&logs);
         let whole = last_lines(&lines, None);

@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use stratum_model::Nanos;
 
 use super::{
-    boundaries::Boundaries,
     fingerprint::Fingerprint,
     observation::{FileObservation, now},
     uid::Label,
@@ -36,18 +35,15 @@ pub struct KnownFile {
     pub log_name: Option<String>,
     /// A hash of the patterns of the last follower that opened it.
     pub followed_by: Option<String>,
-    #[serde(default = "Boundaries::unknown")]
-    pub boundaries: Boundaries,
+    /// So many lines may have been sent by a release that read `[]` as text. `None` until the file is next seen.
+    pub earlier_lines: Option<u64>,
 }
 
 impl KnownFile {
     pub fn new(label: Label, seen: FileObservation, text: Fingerprint) -> Self {
         Self {
             id: rand::random(),
-            boundaries: match label.imported {
-                Some(_) => Boundaries::unknown(),
-                None => Boundaries::NONE,
-            },
+            earlier_lines: label.imported.is_none().then_some(0),
             label,
             seen,
             text,

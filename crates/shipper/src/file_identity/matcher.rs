@@ -216,17 +216,10 @@ impl<'a, 's> Matcher<'a, 's> {
         }
         (known.sent_lines.values_mut()).for_each(|it| *it = shared.min(*it));
         // A load records a text before it sends it. A follower sends further than it has recorded.
-        let lines = file.text.whole.lines;
         let is_recorded =
             !known.was_followed() && known.followed_by.is_none() && known.label.imported.is_none();
-        (known.boundaries).settle(
-            lines,
-            if is_recorded {
-                known.text.whole.lines
-            } else {
-                lines
-            },
-        );
+        let sent = if is_recorded { &known.text } else { &file.text };
+        known.earlier_lines.get_or_insert(sent.whole.lines);
         if let Some(imported) = &mut known.label.imported {
             imported.lines.get_or_insert(file.text.whole.lines);
             imported.earlier_lines.get_or_insert(file.text.whole.lines);

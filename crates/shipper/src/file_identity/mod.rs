@@ -11,7 +11,6 @@
 //!
 //! Invariant: where evidence is lacking, lines are kept. journal/file-identity.md has the reasons.
 
-mod boundaries;
 mod evidence;
 mod fingerprint;
 mod import;
@@ -33,8 +32,11 @@ use std::{
 use itertools::Itertools;
 use stratum_cli::{output::counted, say};
 
+use self::{
+    evidence::Candidate,
+    matcher::{Decision, Matcher},
+};
 pub use self::{
-    boundaries::Boundaries,
     fingerprint::FingerprintBuilder,
     known_file::{FileId, KnownFile},
     matcher::Context,
@@ -42,10 +44,6 @@ pub use self::{
     owner::Owner,
     state::{LoadState, Transaction, default_folder},
     uid::{Uid, Uids},
-};
-use self::{
-    evidence::Candidate,
-    matcher::{Decision, Matcher},
 };
 use super::source::Source;
 

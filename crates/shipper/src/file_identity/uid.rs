@@ -189,8 +189,8 @@ fn begins_prefix(line: u64) -> bool {
 }
 
 impl Uid {
-    /// To be called last, on the finished `log`.
-    pub fn attach(self, log: &mut LogRecord) {
+    /// To be called last, on the finished `log`. If that continues the one before it, it has a `separator` of line feeds.
+    pub fn attach(self, log: &mut LogRecord, separator: Option<String>) {
         let attribute = |key: &str, value| KeyValue {
             key: key.into(),
             value: Some(AnyValue { value }),
@@ -202,10 +202,22 @@ impl Uid {
         if !log.attributes.iter().any(|it| it.key == UID_KEY) {
             log.attributes.push(attribute(UID_KEY, name.take()));
         }
-        let values = vec![AnyValue { value: name }];
+        let values = [name]
+            .into_iter()
+            .chain(separator.map(|it| Some(Value::StringValue(it))));
+        let values = values.map(|value| AnyValue { value }).collect();
         let line = Value::ArrayValue(ArrayValue { values });
         log.attributes.push(attribute(LINE_KEY, Some(line)));
     }
+}
+
+/// Whether a log that has been given its [`Uid`] continues the one before it.
+pub fn is_further_line(log: &LogRecord) -> bool {
+    let line = log
+        .attributes
+        .last()
+        .and_then(|it| it.value.as_ref()?.value.as_ref());
+    matches!(line, Some(Value::ArrayValue(it)) if it.values.len() > 1)
 }
 
 /// What tells a log that has been given its [`Uid`] from any other line's.

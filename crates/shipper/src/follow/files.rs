@@ -240,7 +240,6 @@ impl Files {
                 (self.newcomers).insert(inode, Newcomer::new(file.clone(), path.clone(), given));
             }
         }
-        // Before a copy of an emptied file is identified, which then has the same boundary.
         self.end_idle_logs(false);
         let due = self.newcomers.iter().filter(|it| it.1.is_due(has_any_left));
         // So a copy is measured as it was once its original had gone, and is admitted in its place.
@@ -334,12 +333,7 @@ impl Files {
 
     /// Lets the last log of each idle file be sent.
     pub fn end_idle_logs(&mut self, is_stopping: bool) {
-        let tails = self.tails.iter_mut();
-        let boundaries = Vec::from_iter(tails.filter_map(|it| it.end_idle_log(is_stopping)));
-        if !boundaries.is_empty() {
-            let saved = self.state.save_boundaries(&boundaries);
-            self.complain_of_state(saved);
-        }
+        (self.tails.iter_mut()).for_each(|it| it.end_idle_log(is_stopping));
     }
 
     /// Saves the positions.
@@ -349,13 +343,8 @@ impl Files {
 
     fn update(&mut self, newcomers: &[Inode]) {
         self.saved_at = Instant::now();
-        let saved = self.try_to_update(newcomers);
-        self.complain_of_state(saved);
-    }
-
-    /// Files that have labels go on. The others wait.
-    fn complain_of_state(&mut self, saved: io::Result<()>) {
-        if let Err(error) = saved {
+        // After a failure, files that have labels go on. The others wait.
+        if let Err(error) = self.try_to_update(newcomers) {
             let error = io::Error::other(format!("cannot keep the load state: {error}"));
             self.complaints.tell(Path::new("--state-dir"), &error);
         }

@@ -100,8 +100,6 @@ struct Refused {
 
 struct InFlight {
     answer: oneshot::Receiver<Answer>,
-    /// Lets it go, if it waits for the requests before it.
-    release: Option<oneshot::Sender<()>>,
     shares: Vec<Share>,
     /// If its lines had been set aside.
     segment: Option<PathBuf>,
@@ -201,11 +199,7 @@ impl Outbox {
             Ok(request) => {
                 let (records, request) =
                     (halves::lines_in(&request) as u64, request.encode_to_vec());
-                let batch = Batch {
-                    request,
-                    records,
-                    has_rest: false,
-                };
+                let batch = Batch { request, records };
                 self.start(batch, Vec::new(), Some(segment));
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.segments.push_back(segment),
@@ -224,12 +218,8 @@ impl Outbox {
 
     fn start(&mut self, batch: Batch, shares: Vec<Share>, segment: Option<PathBuf>) {
         let (sender, answer) = oneshot::channel();
-        let (release, turn) = (batch.has_rest && !self.is_empty())
-            .then(oneshot::channel)
-            .unzip();
         self.in_flight.push_back(InFlight {
             answer,
-            release,
             shares,
             segment,
             bytes: batch.request.len(),
@@ -242,11 +232,6 @@ impl Outbox {
         let export = Export::new(&batch.request, batch.records, false);
         let (client, outage) = (self.client.clone(), self.outage.clone());
         self.runtime.spawn(async move {
-            if let Some(turn) = turn
-                && turn.await.is_err()
-            {
-                return;
-            }
             sender.send(deliver(export, &client, &outage).await).ok();
         });
     }
@@ -286,9 +271,6 @@ impl Outbox {
             (answer.forbidden.into_iter()).for_each(|it| self.forbidden.add(it.sample));
             self.answered.push_back((Instant::now(), request.bytes));
             self.in_flight.pop_front();
-            if let Some(release) = self.in_flight.front_mut().and_then(|it| it.release.take()) {
-                release.send(()).ok();
-            }
         }
         self.answered
             .retain(|it| it.0.elapsed() < TRANSFER_TIME_MAX);

@@ -27,7 +27,6 @@ impl Progress {
                 (known.text, known.seen) = (other.text.clone(), other.seen.clone());
                 known.seen.move_to(&path);
             }
-            known.boundaries.merge(&other.boundaries);
             known.is_emptied |= other.is_emptied;
             known.sent_lines = other.sent_lines.clone();
         }

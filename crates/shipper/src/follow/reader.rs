@@ -34,6 +34,8 @@ pub struct Reader {
     /// So many lines are in requests, with no record partly so. A later reader may begin there.
     pub position: u64,
     pub has_failed: bool,
+    /// [`Self::end_log`] has made a log that is yet to be taken.
+    pub has_ended_log: bool,
     replayed_lines: u64,
     /// The first and the last of those lines' times.
     replayed_times: Option<(Nanos, Nanos)>,
@@ -47,8 +49,6 @@ pub struct Reader {
 pub struct Batch {
     pub request: Vec<u8>,
     pub records: u64,
-    /// Some file's part [begins with the rest](crate::request::Request::begins_with_rest) of a stack trace.
-    pub has_rest: bool,
 }
 
 impl Batch {
@@ -82,6 +82,7 @@ impl Reader {
             unfinished: None,
             position,
             has_failed: false,
+            has_ended_log: false,
             replayed_lines,
             replayed_times: None,
             needs_longer_replay: false,
@@ -101,25 +102,18 @@ impl Reader {
         self.pieces.is_some()
     }
 
-    /// If the last log needs a boundary before it can be sent: how long its file should first stand still.
-    /// A stack trace that ends within a line needs none, since it waits with that line.
-    pub fn wait_for_boundary(&self) -> Option<Duration> {
+    /// If the next line may join the last log: how long its file should stand still before [`Self::end_log`].
+    /// A stack trace that ends within a line waits with that line instead.
+    pub fn wait_for_next_line(&self) -> Option<Duration> {
         let is_within_line = self.unfinished.is_some() || self.encoder.holds_cut_line();
         let waits_with_line = is_within_line && self.encoder.holds_stack_trace();
         let is_replaying = self.encoder.lines() < self.position;
-        (self.encoder.wait_for_next_line())
-            .filter(|_| !(waits_with_line || is_replaying || self.is_at_boundary()))
+        (self.encoder.wait_for_next_line()).filter(|_| !(waits_with_line || is_replaying))
     }
 
-    /// After the lines that have been read. Returns how many those are.
-    pub fn add_boundary(&mut self) -> u64 {
-        let lines = self.encoder.lines();
-        self.encoder.boundaries.add(lines);
-        lines
-    }
-
-    pub fn is_at_boundary(&self) -> bool {
-        self.encoder.is_at_boundary() && self.encoder.lines() >= self.position
+    pub fn end_log(&mut self) {
+        self.encoder.end_log();
+        self.has_ended_log = true;
     }
 
     /// Of the lines that have been read.
@@ -220,7 +214,7 @@ impl Reader {
             return;
         }
         let request = self.encoder.take_request(sequel);
-        batch.has_rest |= request.begins_with_rest();
+        self.has_ended_log = false;
         let (records, request) = (request.records(), request.encode());
         batch.request.extend(request);
         batch.records += records;

@@ -26,7 +26,10 @@ use prost::Message;
 
 use super::listing::paths_in;
 use crate::{
-    file_identity::{now, uid::identity_of},
+    file_identity::{
+        now,
+        uid::{identity_of, is_further_line},
+    },
     upload::compress,
 };
 
@@ -146,7 +149,7 @@ fn length_of(path: &Path) -> u64 {
     path.metadata().map_or(0, |it| it.len())
 }
 
-/// Each line once, though it may have been read twice. A last request that was cut off never counted as answered.
+/// Each log once, though it may have been read twice. A last request that was cut off never counted as answered.
 /// It fails with [`ErrorKind::WouldBlock`] while another follower writes the segment.
 pub fn read(segment: &Path) -> io::Result<Request> {
     File::open(segment)?.try_lock_shared()?;
@@ -159,7 +162,14 @@ pub fn read(segment: &Path) -> io::Result<Request> {
     let mut seen = HashSet::new();
     for group in &mut request.resource_logs {
         for scope in &mut group.scope_logs {
-            (scope.log_records).retain(|it| identity_of(it).is_none_or(|uid| seen.insert(uid)));
+            let mut are_new = Vec::new();
+            for lines in scope.log_records.chunk_by(|_, next| is_further_line(next)) {
+                let is_new = |it: &&_| identity_of(it).is_none_or(|uid| seen.insert(uid));
+                let is_new = lines.iter().filter(is_new).count() > 0;
+                are_new.extend(lines.iter().map(|_| is_new));
+            }
+            let mut are_new = are_new.into_iter();
+            scope.log_records.retain(|_| are_new.next() == Some(true));
         }
     }
     Ok(request)

@@ -22,7 +22,7 @@ use super::{
     reader::{Batch, Reader},
 };
 use crate::{
-    file_identity::{FileId, FileObservation, KnownFile, now, written_at},
+    file_identity::{FileObservation, KnownFile, now, written_at},
     kubelet::Container,
     race,
     request::Encoder,
@@ -257,25 +257,26 @@ impl Tail {
         (self.reader.iter_mut()).for_each(|it| it.share_memory_among(files));
     }
 
-    /// Adds a boundary after its last log, once no stack trace is to be waited for. That must be saved before the
-    /// next [`Self::read`].
-    pub fn end_idle_log(&mut self, is_stopping: bool) -> Option<(FileId, u64)> {
-        let wait = self.reader.as_ref()?.wait_for_boundary()?;
+    /// Ends its last log, once no stack trace is to be waited for.
+    pub fn end_idle_log(&mut self, is_stopping: bool) {
         let is_last = is_stopping || self.known.is_emptied || self.is_over(is_stopping);
-        let is_idle = !self.has_lines() && (is_last || self.active_at.elapsed() >= wait);
-        let lines = self.reader.as_mut().filter(|_| is_idle)?.add_boundary();
-        self.known.boundaries.add(lines);
-        Some((self.known.id, lines))
+        if !self.has_lines()
+            && let Some(reader) = &mut self.reader
+            && let Some(wait) = reader.wait_for_next_line()
+            && (is_last || self.active_at.elapsed() >= wait)
+        {
+            reader.end_log();
+        }
     }
 
     /// Whether [`Self::read`] has work to do.
     pub fn is_due(&self, is_stopping: bool) -> bool {
         let may_finish = |it: &Reader| {
             (!it.has_failed || self.known.is_emptied)
-                && it.wait_for_boundary().is_none()
+                && it.wait_for_next_line().is_none()
                 && self.is_over(is_stopping)
         };
-        let has_last_log = (self.reader.iter()).any(|it| it.is_at_boundary() || may_finish(it));
+        let has_last_log = (self.reader.iter()).any(|it| it.has_ended_log || may_finish(it));
         !self.is_finished && (self.has_lines() || has_last_log)
     }
 
@@ -319,7 +320,7 @@ impl Tail {
         let outcome = if has_lines {
             reader.read(batch)
         } else {
-            if reader.is_at_boundary() {
+            if reader.has_ended_log {
                 reader.take(batch, Sequel::Pause);
             }
             Ok(())
@@ -332,7 +333,7 @@ impl Tail {
         let is_read = !reader.has_more() && (!reader.has_failed || self.source.is_packed());
         self.is_finished = (is_read || self.known.is_emptied)
             && self.is_over(is_stopping)
-            && reader.wait_for_boundary().is_none();
+            && reader.wait_for_next_line().is_none();
         // Its copy has the whole of a line that was cut off here.
         if self.is_finished && !(self.known.is_emptied && self.is_succeeded) {
             reader.finish(batch);

@@ -226,7 +226,7 @@ fn unavailable(error: impl ToString) -> CatalogError {
     CatalogError::Unavailable(without_echo(&error.to_string()))
 }
 
-fn unusable(error: FormatError) -> CatalogError {
+fn unusable(error: impl ToString) -> CatalogError {
     CatalogError::Unusable(error.to_string())
 }
 
@@ -381,9 +381,18 @@ impl DataFiles for Files {
             .await
     }
 
-    async fn cut(&self, input: &Arc<Entry>, repeats: &[bool], output: ObjectName) -> Result<Entry> {
+    async fn cut(
+        &self,
+        input: &Arc<Entry>,
+        repeats: &[bool],
+        repeated_lines: &[bool],
+        output: ObjectName,
+    ) -> Result<Entry> {
         let whole = self.get(input).await?;
-        let file = stratum_format::without_repeats(input, &whole, repeats).map_err(unusable)?;
+        let bodies =
+            stratum_ingest::rest_of_bodies(input, &whole, repeated_lines).map_err(unusable)?;
+        let file =
+            stratum_format::without_repeats(input, &whole, repeats, &bodies).map_err(unusable)?;
         let entry = file.entry(output);
         self.store
             .put(&entry.object, file.bytes)

@@ -54,9 +54,7 @@ fn encoder_of(tail: &Tail) -> Encoder {
         Duration::from_secs(1 << 30),
         Uids::new(&tail.known.label, &OWNER),
     );
-    let mut encoder = Encoder::new("app".into(), None, calendar, age_max, Some(uids));
-    encoder.boundaries = tail.known.boundaries.clone();
-    encoder
+    Encoder::new("app".into(), None, calendar, age_max, Some(uids))
 }
 
 impl Rig {

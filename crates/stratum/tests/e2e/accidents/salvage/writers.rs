@@ -100,6 +100,54 @@ async fn with_a_killed_ingesters_upload() -> Bed {
     bed
 }
 
+/// An ingester died before it committed one reading of a file. The next reading ended the stack trace at another line.
+#[tokio::test]
+async fn a_recovery_keeps_each_line_of_two_readings_of_a_stack_trace_once() {
+    let lines = |numbers: std::ops::Range<usize>| {
+        let line = |number| {
+            let mut mark = vec![json!({ "stringValue": format!("name {number}") })];
+            mark.extend((number > numbers.start).then(|| json!({ "stringValue": "\n" })));
+            let mark =
+                json!({ "key": "stratum.line", "value": { "arrayValue": { "values": mark } } });
+            json!({ "body": { "stringValue": format!("line-{number}") }, "attributes": [mark] })
+        };
+        let logs = Vec::from_iter(numbers.clone().map(line));
+        json!({ "resourceLogs": [{ "scopeLogs": [{ "logRecords": logs }] }] })
+    };
+    let check = async |dead, stored| {
+        let mut bed = Bed::start([node(UNMERGING)]).await;
+        let send = async |bed: &Bed, numbers| {
+            let url = format!("{}/v1/lines", bed.client(0).url());
+            let reply = reqwest::Client::new()
+                .post(url)
+                .json(&lines(numbers))
+                .send();
+            reply.await.unwrap().error_for_status().unwrap();
+        };
+        let other = Bed::start([node(UNMERGING)]).await;
+        send(&other, dead).await;
+        send(&bed, stored).await;
+        let (name, _) = copy_of(&bed, "data/").await.pop_first().unwrap();
+        let mut name = stratum_model::ObjectName::parse(&name).unwrap();
+        name.unique ^= 1 << 60;
+        let (_, upload) = copy_of(&other, "data/").await.pop_first().unwrap();
+        bed.put(&name.to_string(), upload).await;
+        bed.cluster.kill_all();
+        lose_all(&bed, "catalog/").await;
+        let (_, said) = run(&bed, "recover", &[]).await;
+        bed.cluster.start_stopped().await.unwrap();
+        for _ in 0..2 {
+            let bodies: Vec<[String; 1]> =
+                serde_json::from_value(bed.rows("SELECT body FROM logs").await).unwrap();
+            let mut found = Vec::from_iter(bodies.iter().flat_map(|it| it[0].lines()));
+            found.sort_unstable();
+            assert_eq!(found, ["line-0", "line-1", "line-2", "line-3"], "{said}");
+            send(&bed, 0..4).await;
+        }
+    };
+    tokio::join!(check(0..4, 0..2), check(0..2, 0..4), check(0..3, 2..4));
+}
+
 /// Nothing shows that it was not acknowledged.
 #[tokio::test]
 async fn a_recovery_keeps_and_names_a_killed_ingesters_upload_if_the_leader_crashed_too() {

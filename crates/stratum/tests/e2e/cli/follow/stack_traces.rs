@@ -30,6 +30,13 @@ fn logs(count: usize) -> Vec<String> {
         .collect()
 }
 
+/// Lines whose fractions of a second make a text unique, so that it is known in any folder and without the state.
+fn unique_start() -> Vec<String> {
+    let start = chrono::Utc::now() - chrono::TimeDelta::hours(4);
+    let time = |it: i64| (start + chrono::TimeDelta::microseconds(1237 * it)).format("%FT%T%.6fZ");
+    Vec::from_iter((0..20).map(|it| format!("{} INFO start {it}", time(it))))
+}
+
 fn sorted_lines(logs: &[String]) -> Vec<String> {
     let mut lines = Vec::from_iter(logs.iter().flat_map(|it| it.lines()).map(str::to_owned));
     lines.sort();
@@ -114,6 +121,61 @@ async fn no_history_of_growth_loads_and_kills_loses_or_doubles_a_line() {
     futures::future::join_all((0..12).map(history)).await;
 }
 
+/// The same with two runs at once, each with a state that it may lose, and with copies that end at any line.
+#[tokio::test]
+async fn no_history_of_lost_states_copies_and_runs_side_by_side_loses_or_doubles_a_line() {
+    let (shell, start, logs) = (Shell::new().await, unique_start(), logs(12));
+    let history = async |seed: u64| {
+        let (name, mut dice) = (format!("h{seed}"), SmallRng::seed_from_u64(seed));
+        let (file, said) = (format!("{name}/app.log"), format!("{name}/said"));
+        let mut states = [0, 1].map(|it| format!("{name}/state-{it}"));
+        let flags = |file: &str, state: &str| {
+            [file, "--service", &name, "--state-dir", state].map(str::to_owned)
+        };
+        let load = async |flags: [String; 5]| shell.load(&flags.each_ref().map(|it| &**it)).await;
+        let lines = Vec::from_iter(logs.iter().flat_map(|it| it.lines()).map(str::to_owned));
+        let text_up_to = |end: usize| text_of(&[&start, &lines[..end]].concat());
+        let (mut followers, mut written): ([Option<Child>; 2], _) = ([None, None], 0);
+        fs::write(shell.path(&file), text_up_to(0)).unwrap();
+        while written < lines.len() {
+            let end = lines.len().min(written + dice.random_range(1..4));
+            shell.append(&file, text_of(&lines[written..end]));
+            written = end;
+            let run = dice.random_range(0..2);
+            match (dice.random_range(0..5), &mut followers[run]) {
+                (0 | 1, it @ Some(_)) => it.take().unwrap().kill().await.unwrap(),
+                (0, it) => *it = Some(shell.follow(&flags(&file, &states[run]), &said)),
+                (1, _) => {
+                    states[run] = format!("{name}/state-{run}-{written}");
+                    load(flags(&file, &states[run])).await;
+                }
+                (2, _) => {
+                    let [first, second] = states.each_ref().map(|it| load(flags(&file, it)));
+                    tokio::join!(first, second);
+                }
+                (3, _) => {
+                    // It may be ahead of the file, as an original is of its mirror.
+                    let copy = format!("{name}/copy-{written}/app.log");
+                    let end = dice.random_range(0..=lines.len().min(written + 3));
+                    fs::write(shell.path(&copy), text_up_to(end)).unwrap();
+                    load(flags(&copy, &format!("{name}/state-of-copy-{written}"))).await;
+                }
+                _ => {}
+            }
+            let pause = [0, 250, 1400][dice.random_range(0..3)];
+            tokio::time::sleep(Duration::from_millis(pause)).await;
+        }
+        for mut follower in followers.into_iter().flatten() {
+            follower.kill().await.unwrap();
+        }
+        load(flags(&file, &states[0])).await;
+        let stored = shell.bodies(&format!("service = '{name}'")).await;
+        let expected = sorted_lines(&[&start[..], &logs].concat());
+        assert_eq!(sorted_lines(&stored), expected, "seed {seed}");
+    };
+    futures::future::join_all((0..12).map(history)).await;
+}
+
 /// The address of a link to the node on which each connection stalls after 8 KiB.
 async fn link_for_small_requests(shell: &Shell) -> String {
     let node = shell.bed.client(0).url().replace("http://", "");
@@ -183,16 +245,17 @@ async fn a_run_that_is_killed_and_loses_its_state_loses_no_start_of_a_stack_trac
 
     fs::remove_dir_all(shell.path(".local")).unwrap();
     shell.load(&["followed.log", "loaded.log"]).await;
-    let sql =
-        "SELECT service, count(*) FROM logs WHERE body LIKE '%at a()%at b()' GROUP BY 1 ORDER BY 1";
-    assert_eq!(
-        shell.bed.rows(sql).await,
-        json!([["followed", 1], ["loaded", 1]])
-    );
+    for (service, (_, text)) in ["followed", "loaded"].into_iter().zip(files) {
+        let stored = shell.bodies(&format!("service = '{service}'")).await;
+        assert!(
+            sorted_lines(&stored) == sorted_lines(&[text + "\tat b()"]),
+            "{service}"
+        );
+    }
 }
 
 #[tokio::test]
-async fn the_rest_of_a_stack_trace_follows_once_its_start_is_answered() {
+async fn a_stack_trace_that_is_written_slowly_during_an_outage_is_stored_once() {
     let mut rig = Rig::following("up\n").await;
     rig.shell.bed.cluster.nodes[0].pause();
     for line in ["failed\n", "\tat a()\n", "\tat b()\n"] {
@@ -209,26 +272,24 @@ async fn the_rest_of_a_stack_trace_follows_once_its_start_is_answered() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a line is stored twice")]
-async fn known_issue_without_the_state_the_start_of_a_divided_stack_trace_is_stored_again() {
+async fn without_the_state_only_the_rest_of_a_stack_trace_is_stored() {
     let shell = Shell::new().await;
-    let start = format!("{} ERROR failed", chrono::Utc::now().format("%FT%T%.6fZ"));
-    shell.append("app.log", format!("{start}\n"));
+    let first = format!("{} ERROR failed", chrono::Utc::now().format("%FT%T%.6fZ"));
+    shell.append("app.log", text_of(&unique_start()) + &first + "\n");
     shell.load(&["app.log"]).await;
     fs::remove_dir_all(shell.path(".local")).unwrap();
-    shell.append("app.log", "\tat a()\n");
+    shell.append("app.log", "\tat a()\n\n\tat b()\n");
     shell.load(&["app.log"]).await;
-    let mut lines = sorted_lines(&shell.bodies("true").await);
-    let stored = lines.len();
-    lines.dedup();
-    assert_eq!(lines, ["\tat a()", &start]);
-    assert_eq!(stored, 2, "a line is stored twice");
+    let sql = "SELECT body, level FROM logs WHERE body NOT LIKE '%INFO start%' ORDER BY time";
+    assert_eq!(
+        shell.bed.rows(sql).await,
+        json!([[first, "ERROR"], ["\tat a()\n\n\tat b()", "ERROR"]])
+    );
 }
 
 /// The second follower counts the trace's length from where it begins to read, and so divides it elsewhere.
 #[tokio::test]
-#[should_panic(expected = "a line is stored twice")]
-async fn known_issue_a_restart_within_a_stack_trace_of_over_256_kib_stores_lines_again() {
+async fn a_restart_within_a_stack_trace_of_over_256_kib_stores_each_line_once() {
     let frames = Vec::from_iter((0..6000).map(|it| format!("\tat {it}{}()", "x".repeat(400))));
     let mut rig = Rig::of(&["app.log"]).await;
     for (part, all) in frames.chunks(3000).zip([3000, 6000]) {
@@ -244,38 +305,6 @@ async fn known_issue_a_restart_within_a_stack_trace_of_over_256_kib_stores_lines
     lines.dedup();
     assert!(lines == sorted_lines(&frames));
     assert_eq!(stored, frames.len(), "a line is stored twice");
-}
-
-/// A release that made a log of each line left no boundaries in the state, and may have stopped at any line.
-#[tokio::test]
-async fn what_was_sent_a_line_at_a_time_stays_so_and_what_follows_is_joined() {
-    for is_followed in [false, true] {
-        let mut rig = Rig::of(&["app.log"]).await;
-        for line in ["failed\n", "\tat a()\n"] {
-            rig.append("app.log", line);
-            rig.shell.load(&["app.log"]).await;
-        }
-        if is_followed {
-            rig.start();
-            rig.settle().await;
-            rig.terminate().await;
-        }
-        let script = r#"sed -i 's/"boundaries"/"unknown"/' .local/state/stratum/files/*/journal"#;
-        assert_eq!(
-            finish(rig.shell.command("sh", &["-c", script])).await.code,
-            0
-        );
-        rig.append("app.log", "\tat b()\n\tat c()\n");
-        rig.shell.load(&["app.log"]).await;
-        rig.append("app.log", "again\n\tat d()\n");
-        rig.start();
-        let rest = match is_followed {
-            true => &["\tat b()", "\tat c()"][..],
-            false => &["\tat b()\n\tat c()"],
-        };
-        rig.expect(&[&["failed", "\tat a()", "again\n\tat d()"], rest].concat())
-            .await;
-    }
 }
 
 /// Such a file is looked into at every poll, since a write through memory changes neither its time nor its length.
