@@ -54,12 +54,13 @@ mod selected;
 mod small_files;
 mod spills;
 mod splits;
-mod threshold;
 mod timeline;
 mod top_k;
 mod trace_bloom;
 mod waves;
 mod window;
+
+use stratum_model::Threshold;
 
 pub use self::{
     aggregate::{
@@ -87,7 +88,6 @@ pub use self::{
     scan::Scan,
     spills::checked_spills,
     splits::{Cluster, GroupRows, Scatter, Split, SplitsRead},
-    threshold::shrink_thresholds,
     trace_bloom::TraceBloom,
     window::{FoundRow, Window, WindowFile, WindowRead},
 };
@@ -95,5 +95,4 @@ use self::{
     evaluate::{Columns, Compiler, Formula},
     reducer::Reducer,
     selected::Selected,
-    threshold::Threshold,
 };

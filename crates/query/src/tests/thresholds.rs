@@ -9,7 +9,7 @@ use super::{edges, fixture::Fixture, locate, peers::Conduct::Sound, random, summ
 
 fn with_tiny_thresholds(check: impl AsyncFn(u64) + Sync) {
     let run = |seed| {
-        let shrink = move || stratum_scan::shrink_thresholds(seed);
+        let shrink = move || stratum_model::shrink_thresholds(seed);
         shrink();
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime = runtime.worker_threads(4).on_thread_start(shrink);

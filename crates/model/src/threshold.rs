@@ -1,4 +1,4 @@
-//! Sizes at which a scan changes how it works, and never what it answers.
+//! Sizes at which the server changes how it works, and never what it answers.
 //!
 //! Most are far beyond the data of any test, so the code behind them would never run in one. Random
 //! tests therefore shrink them, and compare every answer with a plain scan's
@@ -23,7 +23,7 @@ pub fn shrink_thresholds(seed: u64) {
 
 /// Every answer must be the same at any value from 1 up to this one.
 #[derive(Clone, Copy)]
-pub(crate) struct Threshold<T = usize> {
+pub struct Threshold<T = usize> {
     value: T,
     declared_at: &'static Location<'static>,
 }
