@@ -1,4 +1,4 @@
-# Where the time goes, in release 0.3
+# Where the time goes, in release 0.3 and just after
 
 **The problem.** [The main benchmark](true-rate.md) gave one number, which moved between 5 and 25 s for one build, and did not say why. A profile had also found five things in it that were unlike life.
 Work on speed needs a fair number to beat, the least that the hardware could need, and the cause of the gap.
@@ -198,3 +198,41 @@ That gives up alternating. It matters, as the next section shows, so compare the
 - **That steal explains the noise.** It explains the collapse. But without steal, and with one seed, the number still ran from 5.7 to 10.0 s. The mean count took 47 CPU-ms in the best run and 60 and 66 in the others, so the cores themselves may vary in speed.
 - **That the share over 500 ms would be steadier than a p99.** It ran from 19 to 48%. On full cores nothing that includes waiting is steady. GETs and rounds are: rows took 334 to 347 GETs, and 5.3 to 5.8 rounds.
 - **That half the size behaves like the whole.** It is far worse, since three nodes follow the same ingest as six. It serves to show a collapse, but not to predict the main number.
+
+## Commit 0bf0ead0, by call stack
+
+This is the last commit before the work on speed. Each column is one run, on one recording and the same kind of machine, with round bounds. The server was built with frame pointers.
+The host withheld at most 0.03 cores, no everyday query failed, and none of 2,720 checked answers was wrong. All figures are measured.
+
+    RUSTFLAGS='-C force-frame-pointers=yes' CFLAGS=-fno-omit-frame-pointer make build
+    bench/main.sh target/release --bounds round                 # and each column's flags
+    perf record -e cpu-clock -F 49 -g -C 0-23 sleep 30          # from 30 s after "asking"
+
+A cache of 768 MiB leaves no room for the local tier, nor for ranges on disk. The run without scans named the nineteen everyday kinds with `--kinds`.
+
+| | as it is | `--cache-size 768MiB` | without scans | `--preset idle` |
+|---|--:|--:|--:|--:|
+| **main number, ms** | **5,076** | 3,573 | 2,143 | 3,317 |
+| everyday queries over 500 ms | 26% | 21% | 7% | 6% |
+| a panel's p50 and p99, ms | 454; 5,185 | 1,092; 5,197 | 288; 3,419 | |
+| rows: mean CPU ms, rounds, GETs | 281; 5.3; 334 | 278; 6.8; 450 | 233; 4.6; 322 | 335; 5.3; 435 |
+| GETs and MB a second | 9,740; 1,751 | 14,119; 2,170 | 6,203; 1,260 | 3,323; 906 |
+| **cores busy, of 24** | 22.3 | 22.4 | 15.5 | 8.3 |
+| moving bytes: the store, HTTP, the runtime, the caches | 5.6 | 5.8 | 4.0 | 2.1 |
+| the local tier | 1.0 | 0 | 0.9 | 0.6 |
+| building the window | 4.1 | 4.0 | 3.4 | 4.1 |
+| searching it | 0.8 | 0.8 | 0.9 | 0.1 |
+| filtering rows; reading them whole | 3.4; 0.6 | 3.7; 0.6 | 0.6; 0.5 | 0.2; 0.1 |
+| parsing footers | 2.3 | 2.5 | 0.8 | 0.7 |
+| summaries; rollups | 1.7; 0.7 | 1.9; 0.7 | 0.9; 0.8 | 0.2; 0.0 |
+
+The activities are of the 30 s that were profiled, and omit 1 to 2.4 cores of planning, scheduling, replying and the unclassified. Across them, in the first run, zstd takes 3.0 cores and the allocator 2.3.
+
+**5.1 s is no gain over release 0.3,** whose equal runs gave 5.7 to 10.0 s: rows take the same GETs and rounds as they did. For the same reason, 3.6 s does not show that the tier does harm.
+
+- **Scans cost about seven cores,** and the threads for large queries hold only half of that. The rest runs in front.
+- **Removing them is not enough.** With eight cores free, the slowest pages still take 13 to 25 rounds and 0.9 to 5 CPU-seconds.
+- **The tier and the disk's cache buy rounds.** Without them a look-up of an id takes 4.8 rounds in place of 2.9, and a query of the last minute 4.6 in place of 1.8.
+- **Two queries compute for seconds on one thread.** The slowest spans of all services, with no filter, took 3.7 CPU-seconds. One operation's count by service took 2.2 to 2.5, for 3,827 blocks of rollups.
+- **Six of the idle cluster's ten slowest queries search for traces,** in 11 to 18 rounds and 1,150 to 1,700 GETs.
+- **Half of the catalog threads' 1.4 cores is not the catalog.** An administrator's request for a node's status starts a listing of the whole bucket, to report its size. The benchmark asks each node once, and the listings took 0.6 cores, which are counted above as moving bytes. They are not repeated soon, so a cluster that has been running does not pay this.
