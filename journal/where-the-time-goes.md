@@ -226,7 +226,7 @@ A cache of 768 MiB leaves no room for the local tier, nor for ranges on disk. Th
 | parsing footers | 2.3 | 2.5 | 0.8 | 0.7 |
 | summaries; rollups | 1.7; 0.7 | 1.9; 0.7 | 0.9; 0.8 | 0.2; 0.0 |
 
-The activities are of the 30 s that were profiled, and omit 1 to 2.4 cores of planning, scheduling, replying and the unclassified. Across them, in the first run, zstd takes 3.0 cores and the allocator 2.3.
+The activities are of the 30 s that were profiled, and omit 0.7 to 2.4 cores of planning, scheduling, replying and the unclassified. Across them, in the first run, zstd takes 3.0 cores and the allocator 2.3.
 
 **5.1 s is no gain over release 0.3,** whose equal runs gave 5.7 to 10.0 s: rows take the same GETs and rounds as they did. For the same reason, 3.6 s does not show that the tier does harm.
 
