@@ -24,7 +24,7 @@ The list goes by substrings, and the erasure by whole words. A list by whole wor
 Three choices within that rule:
 
 - **Alternatives are separate purges.** To demand both of `ann OR bob` would make a purge of a list of addresses erase nothing.
-- **`password:*` and `-dev` are no values, but their words must still be quoted.** Otherwise `password:* env:prod` erases all that says `prod`. Services and levels are not needed so, since `service:shop cus_123` is the commonest form of a purge. The price is that `service:web env:prod` does erase what says `prod`. The dry run gives the count first.
+- **`password:*` and `-dev` are no values, but their words must still be quoted.** Otherwise `password:* env:prod` erases all that says `prod`. At first services and levels were not needed so, since `service:shop cus_123` is the commonest form of a purge. But then `service:web env:prod` erased every revision that says `prod`, for good. A revision must now name them, and one that does not is listed. An alert need not: it does not say which services' records raised it, and its rule already shows whether it could read the purged one.
 - **The second sweep has a route of its own.** To send the purge again would take records that nobody has agreed to, or with the first snapshot would list a second purge of the same rows.
 
 Alerts are still erased by their group and a time, since that mark is what keeps a merge from writing them back. So the group's other finished alerts go too.
@@ -36,6 +36,8 @@ Alerts are still erased by their group and a time, since that mark is what keeps
 | Widen what a purge takes | It would remove records that no search had shown: `timeout` would take each record with an attribute `timeout_ms` |
 | Only say in the manual where a bare term does not look | That was so already |
 | **Count them in the dry run, and take them on request** | Chosen |
+
+At first that left out schema URLs and the entities of a resource, which share a column with the scope's attributes. Each is now searched by itself, since the whole column also has the names of its fields and the types of the resource.
 
 No index helps that count, so it reads the whole range. A purge of an id used to cost one look-up, and its dry run must not begin to fail in a large store. So the count has 20 s, and is null beyond that, never zero.
 

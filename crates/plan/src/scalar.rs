@@ -56,7 +56,22 @@ impl Scalar {
     /// The attributes of the row's instrumentation scope, as a JSON object. Few scopes have any, so they
     /// are stored among the rest of the row's origin.
     pub fn scope_attributes() -> Self {
-        Self::from(Fixed::Origin).extract(Extraction::Json(table::SCOPE_ATTRIBUTES.into()))
+        Self::of_origin(table::SCOPE_ATTRIBUTES)
+    }
+
+    /// Each text of the row's resource and scope that has no column of its own.
+    pub fn texts_of_origin() -> [Self; 4] {
+        [
+            table::SCOPE_ATTRIBUTES,
+            "scope_schema_url",
+            "resource_schema_url",
+            "entity_refs",
+        ]
+        .map(Self::of_origin)
+    }
+
+    fn of_origin(field: &str) -> Self {
+        Self::from(Fixed::Origin).extract(Extraction::Json(field.into()))
     }
 
     /// Zero, and then six round numbers in each power of ten, from a microsecond to 220 years. They

@@ -31,10 +31,15 @@ impl Search {
         has_any.then(|| widened().expect("a widened term makes no mistake"))
     }
 
-    /// Whether the `text` quotes all its values, or all those of one alternative.
+    /// Whether the `text` quotes all its terms, or all those of one alternative, with a value among them.
     pub fn is_quoted_by(&self, text: &str) -> bool {
-        let text = text.to_lowercase();
-        all_of(self.filters(), &text) == Some(true)
+        all_of(self.filters(), &text.to_lowercase(), |_| true) == Some(true)
+    }
+
+    /// The same but for its services and levels. An alert does not name those of the records that raised it.
+    pub fn is_quoted_by_alert(&self, text: &str) -> bool {
+        let is_needed = |it: &Term| !names_a_service_or_level(it);
+        all_of(self.filters(), &text.to_lowercase(), is_needed) == Some(true)
     }
 
     /// Whether the `text` quotes any one of its values.
@@ -91,7 +96,7 @@ pub(crate) fn in_any_text(signal: Signal, term: &Term) -> Predicate {
     let columns = Fixed::of(signal).iter().copied().filter(is_free_text);
     let maps = [AttributeMap::Attributes, AttributeMap::Resource]
         .map(|it| Scalar::Column(Column::Whole(it)).extract(Extraction::AsJson));
-    let texts = (columns.map(Scalar::from).chain(maps)).chain([Scalar::scope_attributes()]);
+    let texts = (columns.map(Scalar::from).chain(maps)).chain(Scalar::texts_of_origin());
     let with_pieces = |value: &str| {
         let pieces = pieces_of(value, term.form);
         Pattern::LikeInAnyCase(like([&[""], &*pieces, &[""]].concat()))
@@ -110,19 +115,29 @@ pub(crate) fn in_any_text(signal: Signal, term: &Term) -> Predicate {
 }
 
 /// `None` if the `text` does not have all the `parts`, and else whether it has a value among them.
-fn all_of<'a>(mut parts: impl Iterator<Item = &'a Query>, text: &str) -> Option<bool> {
-    parts.try_fold(false, |has_value, it| Some(quoted(it, text)? | has_value))
+fn all_of<'a>(
+    mut parts: impl Iterator<Item = &'a Query>,
+    text: &str,
+    is_needed: fn(&Term) -> bool,
+) -> Option<bool> {
+    parts.try_fold(false, |has_value, it| {
+        Some(quoted(it, text, is_needed)? | has_value)
+    })
 }
 
-/// As [`all_of`]. `password:*` and `-dev` are no values, but a text must have those words too. Otherwise
-/// `password:* env:prod` would erase all that says `prod`.
-fn quoted(query: &Query, text: &str) -> Option<bool> {
+/// As [`all_of`]. `service:web`, `password:*` and `-dev` are no values, but a text must have those words too.
+/// Otherwise `service:web env:prod` would erase all that says `prod`.
+fn quoted(query: &Query, text: &str, is_needed: fn(&Term) -> bool) -> Option<bool> {
+    let of_part = |part| quoted(part, text, is_needed);
     match query {
-        Query::All(parts) => all_of(parts.iter(), text),
-        Query::Any(parts) => parts.iter().filter_map(|it| quoted(it, text)).max(),
-        Query::Not(part) | Query::Related(_, part) => quoted(part, text).map(|_| false),
+        Query::All(parts) => all_of(parts.iter(), text, is_needed),
+        Query::Any(parts) => parts.iter().filter_map(of_part).max(),
+        Query::Not(part) | Query::Related(_, part) => of_part(part).map(|_| false),
+        Query::Term(term) if !is_needed(term) => Some(false),
+        Query::Term(term) if !value_of(term).is_empty() => {
+            quotes(text, term).then(|| is_value(term))
+        }
         Query::Term(term) if names_a_service_or_level(term) => Some(false),
-        Query::Term(term) if is_value(term) => quotes(text, term).then_some(true),
         // A lone `*` before the steps asks for nothing.
         Query::Term(term) => (term.field.iter().all(|it| has_word(text, it))).then_some(false),
     }
@@ -234,11 +249,17 @@ mod tests {
     fn services_levels_and_what_is_ruled_out_are_no_values() {
         check(
             purge("service:web level:error ann"),
-            &["ann"],
-            &[],
+            &["web error ann"],
+            &["ann", "web ann", "error ann"],
             &["web error"],
         );
-        check(purge("ann -level:debug"), &["ann"], &[], &["debug"]);
+        assert!(purge("service:web level:error ann").is_quoted_by_alert("ann"));
+        check(
+            purge("ann -level:debug"),
+            &["ann debug"],
+            &["ann"],
+            &["debug"],
+        );
         check(purge("service:web level:error"), &[], &[], &["web error"]);
         check(purge("password:*"), &[], &[], &["password"]);
         check(

@@ -1,6 +1,8 @@
 //! A purge tells where its value still is: in documents, and in records that its search does not match.
 
 use opentelemetry_proto::tonic::{
+    collector::logs::v1::ExportLogsServiceRequest,
+    common::v1::EntityRef,
     logs::v1::LogRecord,
     trace::v1::{
         Span, Status,
@@ -8,12 +10,12 @@ use opentelemetry_proto::tonic::{
     },
 };
 use serde_json::{Value, json};
-use stratum_lab::client::Client;
+use stratum_lab::client::{Client, Export};
 
 use super::{SECRETS, call, leaky, run};
 use crate::access::KeyFile;
 use crate::bed::Bed;
-use crate::records::{attributes, log, logs_of, now, span, spans_of};
+use crate::records::{attributes, log, logs_of, now, resource_logs, span, spans_of};
 
 /// Each is a revision of the search `leak`.
 async fn save(client: &Client, queries: &[&str]) {
@@ -53,12 +55,11 @@ async fn it_empties_the_revisions_that_quote_all_its_values_and_lists_the_others
     for (purge, emptied, left) in [
         ("alice prod", &["prod alice"][..], 2),
         ("prod | parse logfmt | where user:alice", &["prod alice"], 2),
-        (
-            "prod service:web (alice OR carol)",
-            &["prod alice", "carol web prod"],
-            1,
-        ),
-        ("service:shop cus_123", &["cus_123"], 0),
+        ("prod service:web (alice OR carol)", &["carol web prod"], 2),
+        ("service:web env:prod", &["carol web prod"], 2),
+        ("level:error env:prod", &[], 3),
+        ("service:shop cus_123", &[], 1),
+        ("service:* cus_123", &["cus_123"], 0),
         ("prod cus_123", &[], 4),
         ("| parse logfmt | where user:* prod", &[], 3),
         ("prod -dev", &[], 3),
@@ -216,6 +217,34 @@ async fn a_dry_run_counts_the_records_that_have_a_card_number_elsewhere() {
     assert_eq!(run(&bed, &purge).0, 0);
     assert_eq!([bed.count("logs").await, bed.count("spans").await], [1, 1]);
     assert_eq!(found(card, false).await, json!([0, 0]));
+}
+
+#[tokio::test]
+async fn anywhere_reaches_schema_urls_and_entities() {
+    let (bed, card) = (Bed::single().await, SECRETS[1]);
+    let url = format!("https://example.com/{card}");
+    let mut all = ["resource", "scope", "entity", "key", "clean"]
+        .map(|it| resource_logs(&[("service.name", "pay")], vec![log(now(), it)]));
+    all[0].schema_url.clone_from(&url);
+    all[1].scope_logs[0].schema_url.clone_from(&url);
+    all[2].resource.as_mut().unwrap().entity_refs = vec![EntityRef {
+        schema_url: url,
+        ..Default::default()
+    }];
+    all[3].resource.as_mut().unwrap().entity_refs = vec![EntityRef {
+        id_keys: vec![card.into()],
+        ..Default::default()
+    }];
+    all[4].schema_url = "https://example.com/4111".into();
+    let resource_logs = all.into();
+    bed.store(&Export::logs(&ExportLogsServiceRequest { resource_logs }))
+        .await;
+    let dry_run = json!({ "query": card, "dry_run": true });
+    let answer = post(bed.client(0), "purges", dry_run).await;
+    assert_eq!([&answer["rows"], &answer["rows_elsewhere"]], [0, 4]);
+    let purge = ["purge", card, "--yes", "--logs", "--anywhere"];
+    assert_eq!(run(&bed, &purge).0, 0);
+    assert_eq!(bed.rows("SELECT body FROM logs").await, json!([["clean"]]));
 }
 
 #[tokio::test]
