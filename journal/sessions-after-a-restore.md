@@ -15,3 +15,15 @@ The mark lies among the sign-outs, and reads as one that expires in 2100. So nod
 
 The test signs in with a browser and a real provider, restores a backup, and signs in again.
 
+
+## A node that only answers from a backup
+
+It took any session of the store, and knew the sign-outs only up to the backup's last run.
+
+| option | why, or why not |
+|---|---|
+| Refuse the sessions from before its start | One that begins at the store afterwards, and is signed out there, still passes |
+| Mark a session as a backup's | The next run deletes a sign-out that the store lacks, so a restart or a second node would revive the session. With read-only credentials nobody could sign out |
+| **A session names the process at which it began** | Chosen. That process alone takes it, so its own memory is the whole list of sign-outs |
+
+The price is a sign-in after each restart, and that a balancer must keep a person on one such node. A store's node of 0.3 ignores the mark, and takes such a session.

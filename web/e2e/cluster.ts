@@ -52,15 +52,16 @@ export class Cluster {
     if (!response.ok) throw new Error(`${path}: ${await response.text()}`);
   }
 
-  /** Backs the store up, and gives the URL of a node that has restored that. */
-  async restore(): Promise<string> {
-    const flags = ["backup", "--store", "s3://page/test", "--to", "s3://page/restored"];
+  /** Backs the store up, and gives the URL of a node with these roles on that backup. With all, it restores that. */
+  async onBackup(roles: "all" | "query"): Promise<string> {
+    const backup = `s3://page/backup-${roles}`;
+    const flags = ["backup", "--store", "s3://page/test", "--to", backup];
     await promisify(execFile)(`${BINARIES}stratum`, flags, { env: this.variables });
-    return this.node("s3://page/restored");
+    return this.node(backup, roles);
   }
 
-  private async node(store: string): Promise<string> {
-    const flags = ["--store", store, "--memory", "2GiB", "--cache-size", "256MiB"];
+  private async node(store: string, roles = "all"): Promise<string> {
+    const flags = ["--store", store, "--role", roles, "--memory", "2GiB", "--cache-size", "256MiB"];
     const ports = ["--http", ANY_PORT, "--grpc", ANY_PORT, "--peer", ANY_PORT];
     const log = await this.run("stratum", ["serve", ...flags, ...ports, ...this.flags], this.variables, /http=\S+ /);
     const url = `http://${/http=(\S+)/.exec(log)![1]}`;

@@ -244,7 +244,7 @@ test("`stratum login` serves the other commands, and an administrator learns who
 
 test("a restore ends the sessions from before it, whose sign-outs the backup may lack", async () => {
   const { value: before } = (await sessionOf(await signIn("operator")))!;
-  const restored = await cluster.restore();
+  const restored = await cluster.onBackup("all");
   const statusThere = async (token: string) =>
     (await fetch(`${restored}/api/v1/me`, { headers: { cookie: `stratum_session=${token}` } })).status;
   await expect.poll(() => statusThere(before)).toBe(401);
@@ -253,4 +253,20 @@ test("a restore ends the sessions from before it, whose sign-outs the backup may
   provider.serve([cluster.pageUrl, restored], { operator: ["sre"] });
   const { value: after } = (await sessionOf(await enterName(await open(`${restored}/auth/login`), "operator")))!;
   expect(await statusThere(after)).toBe(200);
+});
+
+test("a node that answers from a backup takes only the sessions that began at it", async () => {
+  provider.serve([cluster.pageUrl], { operator: ["sre"] });
+  const { value: before } = (await sessionOf(await signIn("operator")))!;
+  const [first, second] = [await cluster.onBackup("query"), await cluster.onBackup("query")];
+  const { value: since } = (await sessionOf(await signIn("operator")))!;
+  const call = async (node: string, token: string, method = "GET", path = "/api/v1/me") =>
+    (await fetch(node + path, { method, headers: { authorization: `Bearer ${token}` } })).status;
+  expect([await call(first, before), await call(first, since), await statusWith(since)]).toEqual([401, 401, 200]);
+
+  provider.serve([first], { operator: ["sre"] });
+  const { value: own } = (await sessionOf(await enterName(await open(`${first}/auth/login`), "operator")))!;
+  expect([await call(first, own), await call(second, own), await statusWith(own)]).toEqual([200, 401, 401]);
+  expect(await call(first, own, "POST", "/auth/logout")).toBeLessThan(300);
+  expect(await call(first, own)).toBe(401);
 });

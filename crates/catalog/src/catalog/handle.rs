@@ -223,9 +223,15 @@ impl Catalog {
         self.link.is_on_backup()
     }
 
-    /// Before a write that passes no leader. A node that has yet to hear of one asks the bucket.
+    /// Whether the store is a backup that this node will not restore. One that has yet to hear of a leader asks the
+    /// bucket.
+    pub async fn is_a_backup(&self) -> Result<bool> {
+        Ok(self.link.is_on_backup() || node::finished_backup(&self.link).await?.is_some())
+    }
+
+    /// Before a write that passes no leader.
     pub async fn check_is_no_backup(&self) -> Result<()> {
-        match self.link.is_on_backup() || node::finished_backup(&self.link).await?.is_some() {
+        match self.is_a_backup().await? {
             true => Err(CatalogError::on_a_backup()),
             false => Ok(()),
         }

@@ -19,6 +19,7 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use http::{HeaderMap, StatusCode, header::COOKIE};
 use serde::{Deserialize, Serialize};
 use stratum_catalog::Catalog;
@@ -29,7 +30,7 @@ pub use self::claims::Person;
 use self::{
     provider::Provider,
     seal::{Seal, Sealed, Seconds},
-    sign_outs::SignOuts,
+    sign_outs::{Realm, SignOuts},
 };
 use crate::failure::Failure;
 
@@ -61,9 +62,9 @@ pub struct SignOn {
 #[derive(Serialize, Deserialize)]
 pub struct Session {
     id: u64,
-    /// The store's last restore when it began.
-    #[serde(default)]
-    restore: u64,
+    /// As it was when the session began.
+    #[serde(flatten)]
+    realm: Realm,
     /// With only the groups that the file of keys listed then, since a cookie is small.
     #[serde(flatten)]
     pub person: Person,
@@ -87,7 +88,17 @@ impl SignOn {
     pub(crate) fn open(&self, catalog: &Catalog, library: &Arc<Library>) {
         let of_cluster = catalog.peers().keys().derive("stratum 2027-01-08 sessions");
         let key = blake3::keyed_hash(&of_cluster, self.config.client_secret.as_bytes());
-        (self.opened).get_or_init(|| (Seal(key.into()), SignOuts::new(library.clone())));
+        let catalog = catalog.clone();
+        let is_a_backup = Box::new(move || {
+            let catalog = catalog.clone();
+            async move { catalog.is_a_backup().await.ok() }.boxed()
+        });
+        (self.opened).get_or_init(|| {
+            (
+                Seal(key.into()),
+                SignOuts::new(library.clone(), is_a_backup),
+            )
+        });
     }
 
     /// A key that all nodes have, and that reading the bucket does not give.
@@ -111,7 +122,7 @@ impl SignOn {
 
     pub(super) async fn session(&self, token: &[u8]) -> Result<Session, Failure> {
         let (session, _) = self.unseal(token)?;
-        match self.opened()?.1.has(session.id, session.restore).await? {
+        match self.opened()?.1.has(session.id, session.realm).await? {
             true => Err(has_ended()),
             false => Ok(session),
         }

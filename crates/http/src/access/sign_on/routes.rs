@@ -158,7 +158,7 @@ async fn callback(node: &Node, head: &Parts) -> Result<Response, Failure> {
         .note_session("sign-in", &person.name, head, groups.as_ref().err());
     let session = Session {
         id: rand::random(),
-        restore: sign_on.opened()?.1.last_restore().await?,
+        realm: sign_on.opened()?.1.realm().await?,
         person: Person {
             groups: groups?,
             ..person
@@ -236,7 +236,7 @@ async fn logout(State(node): State<Node>, head: Parts) -> Result<Response, Failu
     let sign_on = sign_on_of(&node);
     let (_, sign_outs) = sign_on.opened()?;
     if let Ok((session, expires)) = sign_on.unseal(&secret_for(&head.headers, &[])?)
-        && !sign_outs.has(session.id, session.restore).await?
+        && !sign_outs.has(session.id, session.realm).await?
     {
         sign_outs.add(session.id, expires).await?;
         node.audit()
