@@ -5,6 +5,8 @@
 //!
 //! A division gets its type as it is planned, when only the schema of its tables is at hand. So [`annotate`]
 //! puts what is known of a table's columns into their metadata. That is gone once the schemas are recomputed.
+//!
+//! A list has the width of its items. Each part of a struct or a map has its own, and is named by a *path* of fields.
 
 use std::{collections::HashMap, sync::Arc};
 
@@ -17,7 +19,6 @@ use datafusion::{
         utils::{grouping_set_to_exprlist, merge_schema, split_conjunction},
     },
 };
-use itertools::Itertools;
 
 use super::{
     STORED_TABLES, cast_names::NAMED_CAST, planned_types::is_implied, recursion::reads_last_round,
@@ -26,8 +27,11 @@ use super::{
 
 /// The width that stands for a whole `NUMERIC`.
 const NUMERIC: i64 = 128;
-/// The key in a column's metadata. A `BIGINT` column without it is one in PostgreSQL too.
+/// Begins the keys in a column's metadata. A `BIGINT` column without any is one in PostgreSQL too.
 const WIDTH: &str = "width in PostgreSQL";
+/// The fields of a map in a path, which are also those of its entries.
+const KEY: &str = "key";
+const VALUE: &str = "value";
 
 /// The bits that an expression of `plan` has in PostgreSQL, if that is known. NULL has none.
 pub(super) fn width(expr: &Expr, plan: &LogicalPlan) -> Option<i64> {
@@ -41,7 +45,7 @@ pub(super) fn is_numeric(integer: &Expr, schema: &DFSchema) -> bool {
 
 /// The same, for a column of a table that [`annotate`] has seen.
 pub(super) fn is_numeric_column(column: &Field) -> bool {
-    annotated_width(column) == Some(NUMERIC)
+    annotated_width(column, &[]) == Some(NUMERIC)
 }
 
 /// Whether an integer of `plan`, within the later rounds of `recursion`, may be a `NUMERIC` in PostgreSQL.
@@ -53,8 +57,8 @@ pub(super) fn may_be_numeric_in(
 ) -> bool {
     let first_round = &*recursion.static_term;
     let search = || Search {
-        known: HashMap::new(),
         recursion: Some(recursion),
+        ..Search::default()
     };
     match search().width(integer, plan) {
         Some(width) => width == NUMERIC,
@@ -78,23 +82,28 @@ pub(super) fn planned_width(integer: &Expr, schema: &DFSchema) -> Option<i64> {
 }
 
 /// The same table, with the width of each `BIGINT` column that may be of another type in PostgreSQL, of
-/// each field of a time, and of each list, map or struct of wide integers.
+/// each field of a time, and of each wide integer within a list, a map or a struct.
 pub(super) fn annotate(mut table: LogicalPlan) -> Result<LogicalPlan> {
     let (own, mut search) = (table.schema().clone(), Search::default());
     let annotated = |(at, (qualifier, field)): (usize, (Option<&_>, &Arc<Field>))| {
         let mut field = Field::clone(field);
-        field.metadata_mut().remove(WIDTH);
+        field
+            .metadata_mut()
+            .retain(|key, _| !key.starts_with(WIDTH));
         let (bits, is_nested) = (bits_of(field.data_type()), field.data_type().is_nested());
-        if (bits >= Some(32) || is_nested)
-            && let width = search.width_of_output(&table, at)
-            && match width {
-                Some(NUMERIC) => true,
-                Some(64) => is_nested,
-                _ => bits == Some(64),
+        for path in paths_in(field.data_type()) {
+            let key = key_of(&path);
+            if (bits >= Some(32) || is_nested)
+                && let width = search.along(path, |it| it.width_of_output(&table, at))
+                && match width {
+                    Some(NUMERIC) => true,
+                    Some(64) => is_nested,
+                    _ => bits == Some(64),
+                }
+            {
+                let width = width.map_or(String::new(), |it| it.to_string());
+                field.metadata_mut().insert(key, width);
             }
-        {
-            let width = width.map_or(String::new(), |it| it.to_string());
-            field.metadata_mut().insert(WIDTH.to_owned(), width);
         }
         (qualifier.cloned(), Arc::new(field))
     };
@@ -113,8 +122,43 @@ pub(super) fn annotate(mut table: LogicalPlan) -> Result<LogicalPlan> {
     Ok(table)
 }
 
-fn annotated_width(column: &Field) -> Option<i64> {
-    match column.metadata().get(WIDTH) {
+/// The name and the type of each field of a struct or a map.
+fn parts_of(data_type: &DataType) -> Vec<(&str, &DataType)> {
+    match data_type {
+        DataType::Struct(fields) => {
+            Vec::from_iter(fields.iter().map(|it| (it.name().as_str(), it.data_type())))
+        }
+        DataType::Map(entry, _) => {
+            let types = parts_of(entry.data_type()).into_iter().map(|it| it.1);
+            [KEY, VALUE].into_iter().zip(types).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// The path to each value that has no parts.
+fn paths_in(data_type: &DataType) -> Vec<Vec<String>> {
+    match data_type {
+        DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
+            paths_in(item.data_type())
+        }
+        DataType::Struct(_) | DataType::Map(..) => (parts_of(data_type).into_iter())
+            .flat_map(|(name, part)| {
+                paths_in(part)
+                    .into_iter()
+                    .map(move |rest| [vec![name.to_owned()], rest].concat())
+            })
+            .collect(),
+        _ => vec![Vec::new()],
+    }
+}
+
+fn key_of(path: &[String]) -> String {
+    format!("{WIDTH} {path:?}")
+}
+
+fn annotated_width(column: &Field, path: &[String]) -> Option<i64> {
+    match column.metadata().get(&key_of(path)) {
         Some(width) => width.parse().ok(),
         None => bits_of(column.data_type()),
     }
@@ -126,14 +170,36 @@ pub(super) fn is_shift(expr: &Expr) -> bool {
 
 #[derive(Default)]
 struct Search<'a> {
-    /// By a table's address and the place of its column. One that is used twice in each of many subqueries
-    /// would otherwise take exponential time to follow.
-    known: HashMap<(*const LogicalPlan, usize), Option<i64>>,
+    /// By a table's address, the place of its column and the path. One that is used twice in each of many
+    /// subqueries would otherwise take exponential time to follow.
+    known: HashMap<(*const LogicalPlan, usize, Vec<String>), Option<i64>>,
+    /// Of the part that is sought, outermost field first.
+    path: Vec<String>,
     /// The one whose later rounds are searched.
     recursion: Option<&'a RecursiveQuery>,
 }
 
 impl Search<'_> {
+    fn along(
+        &mut self,
+        path: Vec<String>,
+        find: impl FnOnce(&mut Self) -> Option<i64>,
+    ) -> Option<i64> {
+        let outer = std::mem::replace(&mut self.path, path);
+        let width = find(self);
+        self.path = outer;
+        width
+    }
+
+    /// The path of what is sought, from a value that has it under these `fields`.
+    fn path_under(&self, fields: &[&str]) -> Vec<String> {
+        (fields
+            .iter()
+            .map(|it| (*it).to_owned())
+            .chain(self.path.clone()))
+        .collect()
+    }
+
     fn width(&mut self, expr: &Expr, plan: &LogicalPlan) -> Option<i64> {
         let type_of = |it: &Expr| it.get_type(&merge_schema(&plan.inputs())).ok();
         let parts: Vec<&Expr> = match expr {
@@ -147,7 +213,7 @@ impl Search<'_> {
                 let (at, rows) = inputs.find_map(|rows| Some((place(rows)?, rows)))?;
                 return self.width_of_output(rows, at);
             }
-            Expr::OuterReferenceColumn(field, _) => return annotated_width(field),
+            Expr::OuterReferenceColumn(field, _) => return annotated_width(field, &self.path),
             // The dialect has made that cast, of a count.
             Expr::Cast(it) if type_of(&it.expr)?.is_unsigned_integer() => vec![&it.expr],
             Expr::Cast(it) if is_implied(it) => vec![&it.expr],
@@ -205,26 +271,40 @@ impl Search<'_> {
                         | "array_slice"
                         | "array_sort"
                         | "flatten"
+                        | "map_entries"
                         | "nullif"
                 ) =>
             {
                 vec![it.args.first()?]
             }
-            // A map has the width of its values, and a struct the one that all its integers have.
-            Expr::ScalarFunction(it) if it.name() == "map" => vec![it.args.get(1)?],
-            Expr::ScalarFunction(it) if matches!(it.name(), "named_struct" | "row" | "struct") => {
-                let has_integers = |it: DataType| it.is_integer() || it.is_nested();
-                let fields = (it.args.iter()).filter(|it| type_of(it).is_none_or(has_integers));
-                return fields
-                    .map(|it| self.width(it, plan))
-                    .all_equal_value()
-                    .ok()?;
+            Expr::ScalarFunction(it)
+                if matches!(it.name(), "map" | "named_struct" | "row" | "struct") =>
+            {
+                let (field, rest) = self.path.split_first()?;
+                let at = parts_of(&type_of(expr)?)
+                    .iter()
+                    .position(|it| it.0 == field)?;
+                let part = it.args.get(if it.name() == "named_struct" {
+                    2 * at + 1
+                } else {
+                    at
+                })?;
+                return self.along(rest.to_vec(), |it| it.width(part, plan));
             }
             Expr::ScalarFunction(it)
-                if matches!(it.name(), "get_field" | "map_extract" | "map_values")
-                    && bits_of(&type_of(expr)?).is_none_or(|it| it == 64) =>
+                if matches!(
+                    it.name(),
+                    "get_field" | "map_extract" | "map_keys" | "map_values"
+                ) && bits_of(&type_of(expr)?).is_none_or(|it| it == 64) =>
             {
-                vec![it.args.first()?]
+                let (whole, names) = it.args.split_first()?;
+                let whole_type = type_of(whole)?;
+                let fields = match it.name() {
+                    "get_field" => fields_named(&whole_type, names)?,
+                    "map_keys" => vec![KEY],
+                    _ => vec![VALUE],
+                };
+                return self.along(self.path_under(&fields), |it| it.width(whole, plan));
             }
             Expr::ScalarFunction(it) if it.name() == "json_get_int" => return Some(64),
             Expr::ScalarFunction(it) if it.name() == "factorial" => return Some(NUMERIC),
@@ -262,7 +342,7 @@ impl Search<'_> {
     }
 
     fn width_of_output(&mut self, rows: &LogicalPlan, at: usize) -> Option<i64> {
-        let key = (std::ptr::from_ref(rows), at);
+        let key = (std::ptr::from_ref(rows), at, self.path.clone());
         self.known.get(&key).copied().unwrap_or_else(|| {
             let width = self.follow_output(rows, at);
             self.known.insert(key, width);
@@ -317,15 +397,45 @@ impl Search<'_> {
             }
             // Later rounds must have the types of the first.
             LogicalPlan::RecursiveQuery(it) => self.width_of_output(&it.static_term, at),
-            // The width of a list is that of its items.
-            LogicalPlan::Unnest(it) => self.width_of_output(&it.input, it.dependency_indices[at]),
-            LogicalPlan::EmptyRelation(it) => annotated_width(it.schema.field(at)),
+            // A struct gives a column for each field.
+            LogicalPlan::Unnest(it) => {
+                let source = it.dependency_indices[at];
+                let mut field = None;
+                if it.struct_type_columns.contains(&source) {
+                    let place = it.dependency_indices[..at]
+                        .iter()
+                        .filter(|it| **it == source)
+                        .count();
+                    field = Some(
+                        parts_of(it.input.schema().field(source).data_type())
+                            .get(place)?
+                            .0,
+                    );
+                }
+                let path = self.path_under(field.as_slice());
+                self.along(path, |search| search.width_of_output(&it.input, source))
+            }
+            LogicalPlan::EmptyRelation(it) => annotated_width(it.schema.field(at), &self.path),
             _ => self.width(
                 &Column::from(rows.schema().qualified_field(at)).into(),
                 rows,
             ),
         }
     }
+}
+
+/// The path to what subscripts with these `names` pick from a struct or a map.
+fn fields_named<'t>(mut whole: &'t DataType, names: &[Expr]) -> Option<Vec<&'t str>> {
+    let step = |name: &Expr| {
+        let name = match whole {
+            DataType::Map(..) => VALUE,
+            _ => name.as_literal()?.try_as_str()??,
+        };
+        let (field, part) = parts_of(whole).into_iter().find(|it| it.0 == name)?;
+        whole = part;
+        Some(field)
+    };
+    names.iter().map(step).collect()
 }
 
 /// The columns that a join's condition equates with this one.
