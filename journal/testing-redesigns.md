@@ -40,3 +40,26 @@ Not tried: limited keys, alerts during an outage of the bucket or beside a purge
 | The alerts' simulation | **Weaker.** An earlier start may stand in for a later one, which is sound, since Alertmanager shows only one. But just one rule still has its query edited under partitions, pauses and faults of the bucket, and the model of edits has none of those |
 | The model of edits | It was loosened twice after it failed. The manual's limits state what a kill loses, and not that two owners may both be first |
 | `a_rule_fires_for_the_sick_service_alone_and_resolves_while_nodes_die` | **Not as strict.** After it failed it was given a wait, which avoids its case. If a kill loses the receipt of an alert's start, and the alert ends as that is sent again, Alertmanager resolves it six minutes late. In 0.3 it was one minute. That has [since been fixed](alerts-after-a-kill.md) |
+
+## The tests that the last known losses changed
+
+These were read by someone who changed none of them, from 0bf0ead0 to f8e23383.
+
+| test | verdict |
+|---|---|
+| `a_rule_fires_for_the_sick_service_alone_and_resolves_while_nodes_die` | As strict as at first. The wait is gone |
+| `rows_that_have_expired_are_not_taken_for_silence` | Stricter. A kill may no longer raise a failure, and a real outage still must |
+| The alerts' simulation, with edits | The first run demands what it did. The second is new, and excuses only firings that need late lines, as the manual does. It counts a line as late from the window's end, though the rules wait 4 to 10 s, so it could demand a little more |
+| The alerts' simulation, earlier start | Stricter than before, and weaker than at first. Justified: Alertmanager shows the same either way |
+| The model of edits: kills and two owners | The excuse for a kill is stricter. That for a rival is justified, since no node sees an unwritten result. **But one check had become weaker unannounced:** any earlier revision could page, however long after a later one's written result. Before, it had one second. That bound is back, and the model passes |
+| `STRATUM_SEEDS` | CI does not set it, so the seeds of bugs still run |
+| The follower's model of races: the wait of 100 ms | Justified. It passes with the model's second, as it would on a real clock, and no loss is excused |
+| The same: doubles of text without times | **Wider than the sweep that it cites,** which allows none where rotation keeps inodes. The model now has that limit too, and passes. Elsewhere it is justified by the manual, which was narrowed for it. The number of doubles has no bound |
+| The model of retries, invariant 4 | Stricter: only rows from below level 3 are excused |
+| The same: the store that loses its ids gets those in `_name` back | Justified, since a node restores them, and refuses such records meanwhile. The model no longer has that interval, which only the tests of `accidents` cover |
+| The same: invariant 7 | New, so nothing is weaker. The cases that it leaves out are in the manual |
+| KN104's and PG12's tests, `retry_column_tests`, the simulation's tombstones | As strict, or stricter. The tombstones call the product's `tombstone_delivery`, so only the model's invariant 4 and the ingester's test would notice a fault in that |
+| `accidents::second_loss` | The new test fails without the fix, and the one that it replaced did not. But that one's history, a second loss after a recovery from the first and with purged logs, now has no test |
+| Stack traces: the two known issues, and the run that is killed | Stricter: they compare every line. The last no longer asks that the two frames be one log, which the design no longer promises. The test of a lost state now begins with unique text, which is justified: any other changed file is stored again without its state |
+| `what_was_sent_a_line_at_a_time_stays_so_and_what_follows_is_joined` | **Deleted with the boundaries that it edited.** Its case remains: 0.3 has loaded the start of a stack trace, and this release loads the rest. No test runs that with 0.3's command. One run by hand stored each line once |
+| The history of repeated queries, with one seed of thresholds for all nodes | Justified. Nodes of one release share those constants. A release that changes one must still be tried beside the last |

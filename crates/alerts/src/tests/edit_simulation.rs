@@ -201,8 +201,13 @@ impl Model {
             let ((at, node), (later, rival)) = (answered(first), answered(revision));
             self.saved[revision] <= at && later <= at + 1 && rival != node
         };
+        let is_earlier = |first: usize, revision: usize| {
+            revision <= first && answered(revision).0 <= answered(first).0 + 1
+        };
         revisions
-            .filter(|&it| last.is_none_or(|last| it <= last || is_rival(last, it)) || is_newest(it))
+            .filter(|&it| {
+                last.is_none_or(|last| is_earlier(last, it) || is_rival(last, it)) || is_newest(it)
+            })
             .map(|it| self.limits[it])
             .collect()
     }

@@ -319,8 +319,8 @@ fn a_later_generation_with_equal_text_does_not_succeed_a_file_whose_archive_is_k
     assert_eq!(rig.finish().0, 0);
 }
 
-/// Says what is wrong, if anything is. Only text without times may be doubled: after a kill, or if its generations
-/// begin alike, since these are rotated within 2 s of each other.
+/// Says what is wrong, if anything is. Only text without times may be doubled, where rotation changes its inode:
+/// after a kill, or if its generations begin alike, since these are rotated within 2 s of each other.
 fn fault_of(seed: u64) -> Option<String> {
     let cases = Vec::from_iter(iproduct!(
         [false, true],
@@ -365,7 +365,9 @@ fn fault_of(seed: u64) -> Option<String> {
         }
     }
     let (lost, doubled) = rig.finish();
-    let may_double = text == Text::Monotone || (has_kills && text == Text::Plain);
+    let keeps_inodes = matches!((way, packing), (Move::Create, Packing::None));
+    let may_double =
+        !keeps_inodes && (text == Text::Monotone || (has_kills && text == Text::Plain));
     let trace = rig.logrotate.borrow().trace.join(" ");
     (lost > 0 || (doubled > 0 && !may_double))
         .then(|| format!("seed {seed}, {case:?}: {lost} lost, {doubled} doubled: {trace}"))
