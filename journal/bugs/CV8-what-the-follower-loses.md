@@ -26,3 +26,6 @@ The tests of a deleted and of a moved file fail with the command of 040acfe7, an
 **No fix exists for a deleted file,** which leaves nothing. And once the followed file has gone, an `app.1.log` that no follower opened has the same name, inode and times whether rotation made it or a program that the patterns leave out.
 
 **Outcome.** The search for later generations and archives is deleted: [the follower ships what its patterns name](../following-by-patterns.md), and asks for a pattern at the first rotation that leaves them. The neighbour's `app.2.log` is back in its test.
+
+**A log that was always empty** was still lost in silence, since the load state knows a file by its text. The follower now keeps the inodes of its empty logs beside that state. The next one reads such a file where it has moved, or asks for a pattern (`a_log_that_was_always_empty_is_found_or_named_too`).
+They are no records of the state itself, since empty text is the start of every file, and would be evidence for any. A log that was absent leaves nothing to remember, and `copytruncate` leaves an empty log's inode in its place. So those two still get no warning.

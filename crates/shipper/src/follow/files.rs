@@ -20,6 +20,7 @@ use itertools::Itertools;
 use stratum_cli::say;
 
 use super::{
+    empty::{EmptyLog, EmptyLogs},
     listing::{Inode, Listed, Patterns, inode_of},
     log_name,
     moved::{Warnings, find_moved, latest_of, log_of, may_have_been_rotated},
@@ -29,8 +30,8 @@ use super::{
 };
 use crate::{
     file_identity::{
-        self, Context, FileId, KnownFile, LoadState, Transaction, Verdict, name_of,
-        names::originals_first,
+        self, Context, FileId, FileObservation, KnownFile, LoadState, Transaction, Verdict,
+        name_of, names::originals_first,
     },
     race,
     setup::raise_open_files_limit,
@@ -49,11 +50,13 @@ const SAVING_PAUSE: Duration = Duration::from_secs(1);
 const LISTINGS_MAX: usize = 8;
 
 const MOVED_OUT: &str = "a file that was being followed has moved out of the patterns";
+const NOT_FOUND: &str = "the file that was last followed has not been found";
 
 pub struct Files {
     patterns: Patterns,
     state: LoadState,
     spool: Spool,
+    empty_logs: EmptyLogs,
     /// Positions hold for one store.
     destination: String,
     /// In the order of their turns.
@@ -85,6 +88,8 @@ struct Newcomer {
     /// When it was found to be empty or unreadable.
     passed_over: Stamp,
     unsettled_at: Option<Instant>,
+    /// Kept until it has a label, though it may have text by now.
+    was_empty: Option<EmptyLog>,
 }
 
 /// So that a lasting fault is told once, and not at every poll.
@@ -117,6 +122,7 @@ impl Newcomer {
             listed_at: Instant::now(),
             passed_over: None,
             unsettled_at: None,
+            was_empty: None,
         }
     }
 
@@ -140,6 +146,7 @@ impl Files {
         destination: String,
     ) -> io::Result<Self> {
         let spool = Spool::new(state.folder(), &patterns);
+        let empty_logs = EmptyLogs::read(state.folder(), &patterns, &destination);
         let transaction = state.begin()?;
         patterns.resume(&transaction, &destination)?;
         let known = transaction.files().values();
@@ -162,11 +169,14 @@ impl Files {
             !it.is_emptied
                 && (unsent_lines(it, &destination) > 0 || (it.left_at.is_none() && it.is_gone()))
         });
-        let moved = find_moved(unfinished);
+        let mut left = empty_logs.saved.clone();
+        left.retain(|it| !it.seen.is_in_place());
+        let moved = find_moved(unfinished, &left);
         let expected = latest_of(own.into_iter()).cloned().collect();
         transaction.commit(true)?;
         let mut files = Self {
             spool,
+            empty_logs,
             patterns,
             state,
             destination,
@@ -188,6 +198,16 @@ impl Files {
             }
             if let Err(error) = files.hold(inode, &file, false) {
                 files.complaints.tell(&file.path, &error);
+            }
+        }
+        for log in left {
+            let mut held = files.newcomers.iter_mut();
+            match held.find(|it| it.0.1 == log.seen.inode && it.1.given.log == log.seen.path()) {
+                Some((_, newcomer)) => newcomer.was_empty = Some(log),
+                None if log.needs_a_pattern(listed.values()) => {
+                    files.warnings.tell(log.seen.path(), NOT_FOUND)
+                }
+                None => {}
             }
         }
         Ok(files)
@@ -254,6 +274,12 @@ impl Files {
             self.update(&due);
         }
         self.close_what_has_gone();
+        let empty = self
+            .newcomers
+            .values()
+            .filter_map(|it| it.was_empty.as_ref());
+        let saved = self.empty_logs.save(empty.collect());
+        self.tell_if_unsaved(saved);
     }
 
     /// Opens the new files, and lists again until there are none.
@@ -344,7 +370,12 @@ impl Files {
     fn update(&mut self, newcomers: &[Inode]) {
         self.saved_at = Instant::now();
         // After a failure, files that have labels go on. The others wait.
-        if let Err(error) = self.try_to_update(newcomers) {
+        let saved = self.try_to_update(newcomers);
+        self.tell_if_unsaved(saved);
+    }
+
+    fn tell_if_unsaved(&mut self, saved: io::Result<()>) {
+        if let Err(error) = saved {
             let error = io::Error::other(format!("cannot keep the load state: {error}"));
             self.complaints.tell(Path::new("--state-dir"), &error);
         }
@@ -361,10 +392,13 @@ impl Files {
         let (mut offered, mut files) = (Vec::new(), Vec::new());
         let mut outcomes = Vec::new();
         for inode in newcomers {
-            let newcomer = &self.newcomers[inode];
+            let newcomer = self.newcomers.get_mut(inode).expect("it is due");
             let stamp = newcomer.stamp();
             match Source::once_settled(newcomer.file.clone(), newcomer.path.clone()) {
                 Ok(source) => {
+                    if source.length == 0 && newcomer.was_empty.is_none() {
+                        newcomer.was_empty = EmptyLog::new(FileObservation::of(&source));
+                    }
                     offered.push((*inode, stamp));
                     files.push((source, newcomer.given.path.clone()));
                 }
@@ -404,8 +438,7 @@ impl Files {
             }
         }
         for file in not_found(mem::take(&mut self.expected), &state, &context.watched) {
-            let what = "the file that was last followed has not been found";
-            self.warnings.tell(log_of(&file), what);
+            self.warnings.tell(log_of(&file), NOT_FOUND);
         }
         let is_settled = |it: &(_, _)| !matches!(it.1, Ok(Verdict::Unsettled));
         if !self.has_told_missing_files && outcomes.iter().all(is_settled) {

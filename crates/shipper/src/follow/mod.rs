@@ -17,6 +17,7 @@
 //! acknowledged. So a kill at any moment only makes the next follower send some lines again, with the
 //! uids that they had. journal/following.md has the reasons.
 
+mod empty;
 mod files;
 mod forbidden;
 mod halves;

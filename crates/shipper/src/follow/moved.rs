@@ -14,25 +14,34 @@ use std::{
 use itertools::Itertools;
 use stratum_cli::say;
 
-use super::listing::{Inode, Listed, inode_of};
+use super::{
+    empty::EmptyLog,
+    listing::{Inode, Listed, inode_of},
+};
 use crate::{
-    file_identity::{KnownFile, name_of},
+    file_identity::{FileObservation, KnownFile, name_of},
     source::Source,
 };
 
 /// Each may be a job's, with a name of its own.
 const WARNED_LOGS_MAX: usize = 10_000;
 
-/// Looks for each file in its folder, and in those just below.
-pub fn find_moved<'f>(files: impl Iterator<Item = &'f KnownFile>) -> Vec<(Inode, Listed)> {
+/// Looks for each of the `files` and the `empty` logs in its folder, and in those just below.
+pub fn find_moved<'f>(
+    files: impl Iterator<Item = &'f KnownFile>,
+    empty: &'f [EmptyLog],
+) -> Vec<(Inode, Listed)> {
+    let sought = files
+        .map(|it| (&it.seen, Some(it)))
+        .chain(empty.iter().map(|it| (&it.seen, None)));
     let mut found = Vec::new();
-    for (folder, files) in files.into_group_map_by(|it| &it.seen.folder) {
+    for (folder, files) in sought.into_group_map_by(|it| &it.0.folder) {
         let (folders, mut entries): (Vec<_>, Vec<_>) =
             entries_of(Path::new(folder)).partition(|it| it.1.is_dir());
         entries.extend(folders.iter().flat_map(|it| entries_of(&it.0)));
-        for (known, (path, metadata)) in files.into_iter().cartesian_product(&entries) {
-            if metadata.is_file() && has_inode_of(known, path, metadata) {
-                let (path, log) = (path.clone(), log_of(known));
+        for ((seen, known), (path, metadata)) in files.into_iter().cartesian_product(&entries) {
+            if metadata.is_file() && has_inode_of(seen, known, path, metadata) {
+                let (path, log) = (path.clone(), known.map_or_else(|| seen.path(), log_of));
                 found.push((inode_of(metadata), Listed { path, log }));
             }
         }
@@ -46,11 +55,18 @@ fn entries_of(folder: &Path) -> impl Iterator<Item = (PathBuf, Metadata)> + use<
 }
 
 /// Where the file system keeps no births, the number may have been used again. The text must then show it.
-fn has_inode_of(known: &KnownFile, path: &Path, metadata: &Metadata) -> bool {
-    let has_its_text = || Source::open(path).and_then(|it| known.text.is_start_of(&it));
-    metadata.ino() == known.seen.inode
-        && (known.seen.is_inode_of(&name_of(path), metadata)
-            || (known.seen.born.is_none() && has_its_text().unwrap_or(false)))
+fn has_inode_of(
+    seen: &FileObservation,
+    known: Option<&KnownFile>,
+    path: &Path,
+    metadata: &Metadata,
+) -> bool {
+    let has_its_text = |known: &KnownFile| {
+        (Source::open(path).and_then(|it| known.text.is_start_of(&it))).unwrap_or(false)
+    };
+    metadata.ino() == seen.inode
+        && (seen.is_inode_of(&name_of(path), metadata)
+            || (seen.born.is_none() && known.is_some_and(has_its_text)))
 }
 
 /// The path that all generations of a file's log have had.

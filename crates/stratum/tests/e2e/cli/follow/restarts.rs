@@ -257,6 +257,32 @@ async fn a_file_that_was_moved_out_of_the_patterns_while_it_was_down_is_read_to_
 }
 
 #[tokio::test]
+async fn a_log_that_was_always_empty_is_found_or_named_too() {
+    let logs = ["moved.log", "packed.log", "usual.log", "idle.log"];
+    let mut rig = Rig::of(&logs).await;
+    logs.iter().for_each(|it| rig.append(it, ""));
+    rig.start();
+    rig.settle().await;
+    rig.kill().await;
+    logs[..3]
+        .iter()
+        .for_each(|it| rig.append(it, &format!("{it}\n")));
+    rig.rename("moved.log", "moved.1.log");
+    rig.pack("packed.log", "packed-0104.log.gz");
+    rig.pack("usual.log", "usual.log.1.gz");
+    logs.iter().for_each(|it| rig.append(it, ""));
+    rig.append("idle.1.log", "another program's\n");
+    for _ in 0..2 {
+        rig.start();
+        rig.expect(&["moved.log", "usual.log"]).await;
+        rig.terminate().await;
+    }
+    let mut named = rig.logs_that_need_a_pattern();
+    named.dedup();
+    assert_eq!(named, ["moved.log", "packed.log"]);
+}
+
+#[tokio::test]
 async fn generations_outside_the_patterns_are_asked_for_and_read_once_they_have_one() {
     for [pattern, followed, later] in [
         ["app.*.log", "app.2.log", "app.1.log"],
