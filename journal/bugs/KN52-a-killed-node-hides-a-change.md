@@ -22,3 +22,12 @@ One PUT and one DELETE for each change, and one listing a minute for each ingest
 A killed node still loses up to 5 s of the events of *queries*. Writing those ahead would put a PUT before every answer, and stop queries whenever the bucket refuses writes, which the manual rules out. A change goes ahead after 5 s for the same reason.
 
 The test fails without the fix.
+
+## Why a journal in `--cache-dir` was turned down
+It was judged from the code, and not built.
+
+- An event is masked by the writer, in a batch and off the query's path. To append it earlier either puts the unmasked query, with the secret that someone is about to purge, on a disk that no purge reaches, or adds masking and a write to every query.
+- An event ends with its answer, and a streamed answer has left by then. So each query would need an entry as it begins, and another as it ends.
+- The bucket would no longer be the only state. The journal helps only a process that restarts on the same disk, and not a pod that is rescheduled or a machine that is lost. Without an `fsync` for each query, it does not survive a power cut either. So the promise would stay as it is.
+
+Whoever can kill a node to hide a query can also delete its `--cache-dir`.

@@ -16,3 +16,6 @@ A copy in another folder is known by the load state, which has where the array's
 The first two tests were written with their fixes. The script that first showed the bug now holds.
 
 **Outcome.** A file is new unless it is shown to be known. The manual states that reading, and `an_indented_array_is_known_only_by_the_load_state` now asserts it.
+
+**To give uids that need no state, unless the state knows the file,** was considered later, and turned down. A mark is made of the text, the inode and its times, so today an unchanged file is known again *without* any state, as in a container that starts afresh for each load. The manual promises that.
+Such a run cannot tell whether an earlier release has loaded the file, so it would store every array again. One file would also have two sets of uids, chosen by whether a state exists, so losing the state would double what it does not double today.
