@@ -24,3 +24,5 @@ The search remembers each column's width, so it is linear and needs no limit. A 
 **Maps' keys and mixed structs** were still a wrong answer, and are now followed too. The search carries the path of the field that it is after, so each field has its own width, and the rule that a struct has one is gone.
 
 To refuse a quotient of unknown width, as a shift is refused, was turned down. Most unknown widths are PostgreSQL's `INT`s, such as those of `cardinality`, `ntile` and `generate_series(1, 5)`, so it would refuse statements that 0.3 answers rightly. The shift of a map's key in `widths.slt` is now answered, and three other refusals remain there.
+
+Trying that by hand showed a case that PostgreSQL does have: a list that is cast to `BIGINT[]` had no width, so the sum of its items dropped its fraction. It now has the cast's.

@@ -8,7 +8,7 @@
 //!
 //! A list has the width of its items. Each part of a struct or a map has its own, and is named by a *path* of fields.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, iter::successors, sync::Arc};
 
 use arrow::datatypes::{DataType, Field};
 use datafusion::{
@@ -21,8 +21,8 @@ use datafusion::{
 };
 
 use super::{
-    STORED_TABLES, cast_names::NAMED_CAST, planned_types::is_implied, recursion::reads_last_round,
-    set_operations::as_set_operation,
+    STORED_TABLES, cast_names::NAMED_CAST, lists::item_of, planned_types::is_implied,
+    recursion::reads_last_round, set_operations::as_set_operation,
 };
 
 /// The width that stands for a whole `NUMERIC`.
@@ -139,9 +139,7 @@ fn parts_of(data_type: &DataType) -> Vec<(&str, &DataType)> {
 /// The path to each value that has no parts.
 fn paths_in(data_type: &DataType) -> Vec<Vec<String>> {
     match data_type {
-        DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
-            paths_in(item.data_type())
-        }
+        _ if let Some(item) = item_of(data_type) => paths_in(item),
         DataType::Struct(_) | DataType::Map(..) => (parts_of(data_type).into_iter())
             .flat_map(|(name, part)| {
                 paths_in(part)
@@ -217,7 +215,9 @@ impl Search<'_> {
             // The dialect has made that cast, of a count.
             Expr::Cast(it) if type_of(&it.expr)?.is_unsigned_integer() => vec![&it.expr],
             Expr::Cast(it) if is_implied(it) => vec![&it.expr],
-            Expr::Cast(_) | Expr::TryCast(_) => return bits_of(&type_of(expr)?),
+            Expr::Cast(_) | Expr::TryCast(_) => {
+                return bits_of(successors(Some(&type_of(expr)?), |it| item_of(it)).last()?);
+            }
             Expr::ScalarSubquery(it) => return self.width_of_output(&it.subquery, 0),
             Expr::Alias(it) => vec![&it.expr],
             Expr::Negative(it) => vec![it],

@@ -102,7 +102,7 @@ fn quoted_lists(operation: &mut RawBinaryExpr, schema: &DFSchema) {
         _ => return,
     };
     if let Ok(list @ DataType::List(_)) = other.get_type(schema) {
-        *untyped = cast(std::mem::take(untyped), list);
+        *untyped = planned_types::implied(std::mem::take(untyped), list);
     }
 }
 
