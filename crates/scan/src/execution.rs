@@ -28,6 +28,7 @@ use crate::{
     error::{QueryError, Result},
     footer_cache::FooterCache,
     repairs::Repairs,
+    window::Pin,
 };
 
 /// A recursive query may have any number of scans.
@@ -106,6 +107,7 @@ pub struct Execution {
     pub regexes: Arc<RegexBudget>,
     /// For DataFusion's operators. They charge the query's memory pool, and spill to the node's disk.
     pub(crate) operators: Arc<TaskContext>,
+    pub(crate) pin: Arc<Pin>,
     has_head_start: AtomicBool,
     needs_every_row: AtomicBool,
     rows_searched: AtomicU64,
@@ -133,6 +135,7 @@ impl Execution {
             regexes: Arc::default(),
             hidden: Mutex::default(),
             operators: resources.memory.context(),
+            pin: resources.window.pin(&snapshot),
             resources,
             tenant,
             snapshot,

@@ -11,7 +11,7 @@ use stratum_format::{Bloom, Column, Fixed, Footer, FormatError, GroupReader, Sto
 use stratum_model::{Extent, TimeRanges};
 use stratum_summary::DurationBucket;
 
-use crate::{Charge, Dictionaries, Field, Order, Tokens, Usage, Words, sentences::Sentences};
+use crate::{Charge, Dictionaries, Field, Order, Usage, Words, sentences::Sentences};
 
 /// So a row's number, and the number of a value or of NULL, fit 16 bits.
 const ROWS_MAX: u32 = u16::MAX as u32;
@@ -34,7 +34,7 @@ pub enum Part {
     /// See [`Durations`].
     Durations,
     /// See [`Words`].
-    Words(Tokens),
+    Words,
 }
 
 /// The durations of spans.
@@ -50,12 +50,14 @@ pub struct Durations {
 pub struct Block {
     footer: Arc<Footer>,
     groups: Range<usize>,
+    times: TimeRanges,
     id_filters: Option<Arc<[Option<Bloom>]>>,
     order: Option<Arc<Order>>,
     fields: Vec<(Column, Arc<Field>)>,
     durations: Option<Arc<Durations>>,
-    /// By their tokens. One holds `None` if the bodies were too long to index.
-    words: [Option<Option<Arc<Words>>>; 2],
+    /// It holds `None` if the bodies were too long to index.
+    words: Option<Option<Arc<Words>>>,
+    /// The first is for the footer, and is shared with the file's other blocks.
     charges: Vec<Arc<Charge>>,
 }
 
@@ -79,7 +81,7 @@ enum Built {
     Order(Order),
     Field(Column, Field),
     Durations(Durations),
-    Words(Tokens, Option<Arc<Words>>),
+    Words(Option<Arc<Words>>),
 }
 
 impl Part {
@@ -108,17 +110,20 @@ impl Block {
             let fits = rows <= ROWS_MAX && number != footer.late_groups().start;
             if let Some(last) = blocks.last_mut().filter(|_| fits) {
                 last.groups.end += 1;
+                let ranges = last.times.ranges().iter().chain(group.times.ranges());
+                last.times = TimeRanges::covering(ranges.copied());
                 continue;
             }
             rows = group.rows;
             blocks.push(Self {
                 footer: footer.clone(),
                 groups: number..number + 1,
+                times: group.times.clone(),
                 id_filters: None,
                 order: None,
                 fields: Vec::new(),
                 durations: None,
-                words: [None, None],
+                words: None,
                 charges: vec![charge.clone()],
             });
         }
@@ -132,7 +137,7 @@ impl Block {
             Built::Order(order) => self.order = Some(order.into()),
             Built::Field(column, field) => self.fields.push((column, field.into())),
             Built::Durations(durations) => self.durations = Some(durations.into()),
-            Built::Words(tokens, words) => self.words[tokens as usize] = Some(words),
+            Built::Words(words) => self.words = Some(words),
         }
         self.charges.push(charge.into());
     }
@@ -143,9 +148,13 @@ impl Block {
     }
 
     /// They hold the times of all its rows.
-    pub fn times(&self) -> TimeRanges {
-        let groups = self.footer.groups()[self.groups()].iter();
-        TimeRanges::covering(groups.flat_map(|it| it.times.ranges()).copied())
+    pub fn times(&self) -> &TimeRanges {
+        &self.times
+    }
+
+    /// Of the memory that its parts take, without their dictionaries.
+    pub fn memory_bytes(&self) -> usize {
+        self.charges[1..].iter().map(|it| it.bytes()).sum()
     }
 
     /// How many rows it has.
@@ -170,7 +179,7 @@ impl Block {
             Part::Order => self.order.is_some(),
             Part::Field(column) => self.fields.iter().any(|it| it.0 == *column),
             Part::Durations => self.durations.is_some(),
-            Part::Words(tokens) => self.words[*tokens as usize].is_some(),
+            Part::Words => self.words.is_some(),
         }
     }
 
@@ -196,11 +205,8 @@ impl Block {
     }
 
     /// [`Part::Words`]. `None` if the bodies were too long to index.
-    pub fn words(&self, tokens: Tokens) -> Option<&Words> {
-        self.words[tokens as usize]
-            .as_ref()
-            .expect("it was built")
-            .as_deref()
+    pub fn words(&self) -> Option<&Words> {
+        self.words.as_ref().expect("it was built").as_deref()
     }
 
     /// What must be fetched to build `parts`, in the order of the file.
@@ -224,8 +230,8 @@ impl Block {
             Part::Field(column) => return Some(column.clone()),
             Part::Order => Fixed::Time,
             Part::Durations => Fixed::Duration,
-            Part::Words(Tokens::Unmasked) if self.footer.has_templates(group) => Fixed::Template,
-            Part::Words(_) => Fixed::Body,
+            Part::Words if self.footer.has_templates(group) => Fixed::Template,
+            Part::Words => Fixed::Body,
         }))
     }
 }
@@ -272,9 +278,9 @@ impl<'a> PartBuilder<'a> {
         self.groups.start += 1;
         let stored = reader.read(&column)?;
         match self.part {
-            Part::Words(tokens) => (self
+            Part::Words => (self
                 .sentences
-                .get_or_insert_with(|| Sentences::new(*tokens, self.block.row_count())))
+                .get_or_insert_with(|| Sentences::new(self.block.row_count())))
             .append(&stored, column == Column::Fixed(Fixed::Template)),
             _ => self.columns.push(stored),
         }
@@ -311,11 +317,11 @@ impl<'a> PartBuilder<'a> {
                 block.row_count() * (size_of::<i64>() + size_of::<DurationBucket>()),
                 Built::Durations(Durations::new(&self.columns, block.order())),
             ),
-            Part::Words(tokens) => {
+            Part::Words => {
                 let words = (self.sentences.take()).and_then(|it| Words::new(it, block.order()));
                 (
                     words.as_ref().map_or(0, Words::memory_bytes),
-                    Built::Words(*tokens, words.map(Arc::new)),
+                    Built::Words(words.map(Arc::new)),
                 )
             }
         };

@@ -3,7 +3,7 @@
 //!
 //! A [`Block`] has a few neighbouring row groups of one file, with their rows sorted by time. So a
 //! query's bounds, a histogram's buckets, the late rows and the newest rows are all ranges of rows.
-//! It is made of [`Part`]s, each built once some query has needed it:
+//! It is made of [`Part`]s, which are those that queries name:
 //!
 //! | part | holds | bytes a row |
 //! |---|---|--:|
@@ -36,7 +36,6 @@ pub use self::{
     field::{CodeSet, Field},
     order::Order,
     selection::Selection,
-    sentences::Tokens,
     usage::{Charge, Usage},
     words::Words,
 };

@@ -11,10 +11,10 @@ use std::{hint::select_unpredictable, ops::Range};
 use arrow::array::ArrayRef;
 use stratum_format::{
     template::{CODE_BYTES_MAX, CODES_IN_A_ROW_MAX, SLOT, may_open_slot, precedes_codes},
-    tokens::{Window, for_each_window, lower_case},
+    tokens::{for_each_window, lower_case},
 };
 use stratum_model::token::normalize;
-use stratum_summary::{Interner, Phrase};
+use stratum_summary::Interner;
 
 use crate::field::number_texts;
 
@@ -40,19 +40,6 @@ static FIRST_BYTES: [u128; SHORT_BYTES_MAX + 1] = {
 };
 const RECENT_MAX: usize = 1 << 15;
 
-/// Ports, codes, sizes and durations are no longer, and ids are.
-const NUMBER_BYTES_MAX: u32 = 6;
-
-/// Which tokens a sentence keeps.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Tokens {
-    /// At least those that its template does.
-    #[default]
-    Unmasked,
-    /// Short numbers too, and the words that templates hide only after a number. Few sentences are then alike, so it takes twice the memory.
-    WithNumbers,
-}
-
 /// Those of a block's rows, in the order of the file.
 #[derive(Default)]
 pub(crate) struct Sentences {
@@ -64,7 +51,6 @@ pub(crate) struct Sentences {
 
 #[derive(Default)]
 struct Cutter {
-    tokens: Tokens,
     vocabulary: Interner<u8>,
     long_separators: Interner<u8>,
     recent: Recent,
@@ -85,32 +71,9 @@ struct Known {
     precedes_codes: bool,
 }
 
-impl Tokens {
-    /// The fewest that tell which bodies have the phrase.
-    pub fn needed_for(phrase: &Phrase) -> Option<Self> {
-        // Those sentences may be cut from templates, so the templates' own rule decides.
-        if !phrase.may_be_masked() {
-            return Some(Self::Unmasked);
-        }
-        let mut masked = 0;
-        for_each_window(phrase.text(), |it| masked |= Self::WithNumbers.masked(it));
-        (masked == 0).then_some(Self::WithNumbers)
-    }
-
-    /// Those that are left out, unless they are codes.
-    #[inline(always)]
-    fn masked(self, window: &Window) -> u64 {
-        match self {
-            Self::Unmasked => may_open_slot(window),
-            Self::WithNumbers => may_open_slot(window) & window.at_least(NUMBER_BYTES_MAX + 1),
-        }
-    }
-}
-
 impl Sentences {
-    pub fn new(tokens: Tokens, rows: usize) -> Self {
+    pub fn new(rows: usize) -> Self {
         let mut sentences = Self::default();
-        sentences.cutter.tokens = tokens;
         sentences.cutter.recent = Recent(vec![
             Default::default();
             (4 * rows).next_power_of_two().min(RECENT_MAX)
@@ -155,7 +118,6 @@ impl Cutter {
     /// The sentence of a normalized text.
     fn cut(&mut self, normal: &[u8]) -> &[u32] {
         let Self {
-            tokens,
             vocabulary,
             long_separators,
             recent,
@@ -172,7 +134,7 @@ impl Cutter {
         sentence.clear();
         let (mut last_end, mut is_broken, mut codes_left) = (0, true, 0usize);
         for_each_window(normal, |window| {
-            let masked = tokens.masked(window);
+            let masked = may_open_slot(window);
             let may_be_codes = masked & !window.at_least(CODE_BYTES_MAX as u32 + 1);
             let mut ahead = window.at_least(1);
             let mut wanted = ahead & !masked;

@@ -33,6 +33,10 @@ impl Usage {
 }
 
 impl Charge {
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub(crate) fn grow(&mut self, bytes: usize) {
         self.usage.0.fetch_add(bytes, Relaxed);
         self.bytes += bytes;

@@ -87,7 +87,7 @@ impl Words {
         }
     }
 
-    /// Those of `rows` whose bodies have a phrase, for which it has the [tokens](crate::Tokens::needed_for).
+    /// Those of `rows` whose bodies have a phrase, which must not be one that [may be masked](Phrase::may_be_masked).
     /// `None` if it cannot tell.
     pub fn select(&self, phrase: &Phrase, rows: Range<usize>) -> Option<Selection> {
         let (mut words, mut is_absent) = (Vec::new(), false);
@@ -194,9 +194,8 @@ mod tests {
     use stratum_model::token::Needle;
 
     use super::*;
-    use crate::Tokens;
 
-    fn words_of(bodies: &[Option<String>], tokens: Tokens, has_templates: bool) -> Words {
+    fn words_of(bodies: &[Option<String>], has_templates: bool) -> Words {
         let stored = |body: &String| {
             let mut template = Vec::new();
             stratum_format::template::mask(body.as_bytes(), &mut template);
@@ -207,7 +206,7 @@ mod tests {
         };
         let stored = bodies.iter().map(|it| it.as_ref().map(stored));
         let stored: ArrayRef = Arc::new(StringViewArray::from_iter(stored));
-        let mut sentences = Sentences::new(tokens, bodies.len());
+        let mut sentences = Sentences::new(bodies.len());
         sentences.append(&stored, has_templates);
         Words::new(sentences, &Order::new(0..bodies.len() as i64)).unwrap()
     }
@@ -233,27 +232,23 @@ mod tests {
         ) {
             let [start, end] = [bounds.0 / 3, bounds.0 / 3 + bounds.1].map(|it| it.min(bodies.len()));
             let phrase = Phrase::new(&needle).unwrap();
-            let tokens = Tokens::needed_for(&phrase);
-            prop_assert!(phrase.may_be_masked() || tokens == Some(Tokens::Unmasked));
-            let words = words_of(&bodies, tokens.unwrap_or_default(), has_templates && tokens == Some(Tokens::Unmasked));
+            let words = words_of(&bodies, has_templates);
             let with_body = (start..end).filter(|&row| bodies[row].is_some());
             prop_assert_eq!(listed(words.with_body(start..end), start..end), Vec::from_iter(with_body.clone()));
 
             let needle = Needle::new(&needle).unwrap();
             let expected = with_body.filter(|&row| needle.is_in(bodies[row].as_ref().unwrap(), &mut Vec::new()));
-            let found = tokens.and_then(|_| words.select(&phrase, start..end)).map(|it| listed(it, start..end));
-            prop_assert_eq!(found, tokens.map(|_| expected.collect()));
+            if !phrase.may_be_masked() {
+                let found = words.select(&phrase, start..end).map(|it| listed(it, start..end));
+                prop_assert_eq!(found, Some(expected.collect()));
+            }
         }
     }
 
     #[test]
     fn it_cannot_tell_apart_the_separators_that_have_no_code() {
         let body = |dashes| format!("x{}y", "-".repeat(dashes));
-        let words = words_of(
-            &Vec::from_iter((1..=1000).map(|it| Some(body(it)))),
-            Tokens::Unmasked,
-            false,
-        );
+        let words = words_of(&Vec::from_iter((1..=1000).map(|it| Some(body(it)))), false);
         let select = |dashes| words.select(&Phrase::new(&body(dashes)).unwrap(), 0..1000);
         assert_eq!(select(7).map(|it| listed(it, 0..1000)), Some(vec![6]));
         assert!(select(999).is_none());

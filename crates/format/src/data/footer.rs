@@ -349,6 +349,11 @@ impl Footer {
         self.chunks(group, column).next().is_some()
     }
 
+    /// Whether the values of `column` repeat in the row group, if it has any.
+    pub fn has_dictionaries(&self, group: usize, column: &Column) -> bool {
+        self.chunks(group, column).all(|it| it.has_dictionary)
+    }
+
     /// Whether the row group has the template of each body, in [`Fixed::Template`].
     pub fn has_templates(&self, group: usize) -> bool {
         self.has_current_tokens() && self.may_have(group, &Column::Fixed(Fixed::Template))

@@ -1,10 +1,18 @@
 //! Answers from the window equal those of plain scans, whatever its homes hold or do.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use rand::{Rng, seq::IndexedRandom};
-use stratum_model::{DAY, Kind, Log, MINUTE, Origin, SECOND, Signal, TimeRange, Value};
-use tokio::task::JoinSet;
+use stratum_model::{DAY, Kind, Log, MINUTE, Origin, SECOND, Signal, Tenant, TimeRange, Value};
+use stratum_scan::Execution;
+use stratum_store::{Store, faulty::FaultyStore};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep},
+};
 
 use super::{
     fixture::{Fixture, config},
@@ -12,7 +20,7 @@ use super::{
     random::{check, compare, disturb, for_each_seed, pick, time},
     records::{Record, SERVICES, id_text, record},
 };
-use crate::Config;
+use crate::{Config, Engine};
 
 const IDS: u64 = 20_000;
 const COUNT: &str =
@@ -188,7 +196,8 @@ pub async fn check_with_fickle_homes(seed: u64) {
 async fn a_new_question_about_known_fields_reads_nothing() {
     let mut fixture = flushed_logs().await;
     fixture.fan_out_with([], with_window(1 << 30));
-    assert_eq!(cost(&fixture, COUNT).await.0, 60);
+    // Even the first pays for no build.
+    assert_eq!(cost(&fixture, COUNT).await, (60, 0));
     let other = COUNT.replace("'card'", "'card declined'");
     assert_eq!(cost(&fixture, &other).await, (60, 0));
 
@@ -213,6 +222,84 @@ async fn new_files_are_built_ahead_of_queries_and_dropped_when_nobody_asks() {
 
     tokio::time::sleep(Duration::from_mins(6)).await;
     assert_eq!(fixture.engine.resources().window.bytes(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_is_too_small_holds_the_newest_files_and_fetches_no_others() {
+    let (mut fixture, bucket) = (new_fixture(1).await, Arc::new(FaultyStore::default()));
+    let store = Store::from_object_store(bucket.clone());
+    for minute in 0..60 {
+        let file = (fixture.flush(Signal::Logs, 3000, minute..minute + 1, IDS)).await;
+        let bytes = fixture.store.get(&file.object, file.bytes).await.unwrap();
+        store.put(&file.object, bytes).await.unwrap();
+    }
+    fixture.engine = Engine::new(fixture.catalog.clone(), store, with_window(3 << 20));
+    for _ in 0..3 {
+        assert!(compare(&fixture, &fixture.plain(), COUNT).await);
+        sleep(Duration::from_secs(2)).await;
+    }
+    let held = cost(&fixture, COUNT).await.0;
+    assert!((5..55).contains(&held), "{held} files");
+    for _ in 0..10 {
+        // It starts the count anew.
+        bucket.limit_rate(Some(1e9));
+        let (files, requests) = cost(&fixture, COUNT).await;
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!(files, held);
+        assert_eq!(u64::from(bucket.served_and_refused().0), requests);
+    }
+    let start = fixture.time((60 - held as i64) * MINUTE);
+    let newest = COUNT.replace("WHERE", &format!("WHERE time >= {start} AND"));
+    assert_eq!(cost(&fixture, &newest).await, (held, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_query_that_waits_keeps_the_blocks_of_its_snapshot() {
+    let mut fixture = flushed_logs().await;
+    fixture.fan_out_with([], with_window(1 << 30));
+    cost(&fixture, COUNT).await;
+    let resources = fixture.engine.resources();
+    let (bytes, deadline) = (resources.window.bytes(), Instant::now());
+    let snapshot = fixture.catalog.snapshot(None).await.unwrap();
+    let query = Execution::new(
+        resources.clone(),
+        Tenant::default(),
+        snapshot,
+        deadline,
+        None,
+    );
+
+    fixture.flush(Signal::Logs, 300, 60..61, IDS).await;
+    sleep(Duration::from_secs(1)).await;
+    let with_later_file = resources.window.bytes();
+    fixture.summarizes = true;
+    let files = fixture.entries(Signal::Logs, Kind::Data).await;
+    fixture.merge(files, false).await;
+    sleep(Duration::from_secs(90)).await;
+    assert!((bytes..with_later_file).contains(&resources.window.bytes()));
+    drop(query);
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(resources.window.bytes(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_file_gets_no_field_of_ids() {
+    let mut fixture = new_fixture(1).await;
+    let log = |row: i64| {
+        let fields = [
+            ("request", format!("{row:x}")),
+            ("zone", (row % 3).to_string()),
+        ];
+        log(fixture.start + row, String::new(), &fields)
+    };
+    let logs = (0..9000).map(log).collect();
+    fixture.commit(Signal::Logs, logs).await;
+    fixture.fan_out_with([], with_window(1 << 30));
+    for (key, files) in [("request", 0), ("zone", 1)] {
+        let sql = format!("SELECT attributes['{key}'], count(*) FROM logs GROUP BY 1 ORDER BY 1");
+        assert!(compare(&fixture, &fixture.plain(), &sql).await);
+        assert_eq!(cost(&fixture, &sql).await.0, files, "{key}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -19,8 +19,8 @@ use tokio::{
 use super::{
     FoundRow, WindowFile, WindowRead,
     plan::{Job, WindowPlan},
-    priority::{few_rows, is_small},
     recent::RECENT,
+    scope::{few_rows, is_small},
 };
 use crate::{QueryError, Result, Scan, pruner::Candidate, top_k::TopK};
 
@@ -74,7 +74,7 @@ impl Answer {
 impl Scan {
     pub(super) fn may_use_window(&self) -> bool {
         // Homes are not sent a join's traces.
-        self.request.joined_to.is_none() && self.query.resources.window.serves(&self.query.snapshot)
+        self.request.joined_to.is_none() && self.query.resources.window.bytes_max > 0
     }
 
     /// Whether, if it has no counts to go by, it reads so many old rows that blocks would save it little.
@@ -152,31 +152,25 @@ impl Scan {
         let table = (self.query.tenant.clone(), self.request.signal);
         let are_here = !self.query.resources.window.has_many_late_rows(&table);
         let late = Vec::from_iter(files.extract_if(.., |it| are_here && self.wants_few_rows(it)));
-        let here = self.gather(late, false, |asked| {
+        let here = self.gather(late, |asked| {
             let places = Vec::from_iter(0..asked.len());
             let read = stream::once(self.read_window(asked));
             read.filter_map(move |read| ready(read.ok().map(|it| (places.clone(), it))))
         });
-        let (mut answer, of_homes) = try_join(here, self.ask_homes(files, false)).await?;
+        let (mut answer, of_homes) = try_join(here, self.ask_homes(files)).await?;
         answer.append(of_homes);
         Ok(answer)
     }
 
-    /// The files `are_replaced` if they stand in for the snapshot's.
-    pub(super) async fn ask_homes(
-        &self,
-        files: Vec<Arc<Entry>>,
-        are_replaced: bool,
-    ) -> Result<Answer> {
+    pub(super) async fn ask_homes(&self, files: Vec<Arc<Entry>>) -> Result<Answer> {
         let cluster = self.query.resources.cluster.clone();
         let ask = |asked| cluster.ask_homes(self.clone(), asked);
-        self.gather(files, are_replaced, ask).await
+        self.gather(files, ask).await
     }
 
     async fn gather<S: Stream<Item = (Vec<usize>, WindowRead)>>(
         &self,
         files: Vec<Arc<Entry>>,
-        is_replaced: bool,
         ask: impl FnOnce(Vec<WindowFile>) -> S,
     ) -> Result<Answer> {
         let (mut answer, mut is_left) = (Answer::default(), vec![true; files.len()]);
@@ -186,7 +180,6 @@ impl Scan {
         let asked = Vec::from_iter(files.iter().map(|file| WindowFile {
             file: file.clone(),
             windows: Vec::from_iter(self.windows(file).into_iter().filter(|it| !it.is_empty())),
-            is_replaced,
         }));
         // A partial answer needs time to learn which files the bucket does not deliver.
         let (now, end) = (Instant::now(), self.query.deadline);

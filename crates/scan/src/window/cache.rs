@@ -1,18 +1,40 @@
-//! The files whose blocks this node holds, within a budget of memory.
+//! This node's share of the window, as queries see it: they get the blocks that are there, and name the
+//! files that are not.
+//!
+//! | what a query lacks | it waits for the follower | the follower builds it anyway |
+//! |---|---|---|
+//! | few rows, such as the newest files' | yes | yes |
+//! | many, while queries keep asking | no: it scans them | yes, a few files at a time |
+//! | many, for a query that is alone | no | no |
+//! | what is beyond the horizon (`slots`) | no | no |
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use ahash::AHashMap;
 use parking_lot::Mutex;
-use stratum_catalog::Catalog;
-use stratum_model::{Entry, ObjectName};
-use stratum_window::{Charge, Dictionaries, Usage};
-use tokio::time::Instant;
+use stratum_catalog::{Catalog, Snapshot};
+use stratum_model::{Entry, Version};
+use stratum_window::{Charge, Part, Usage};
+use tokio::{sync::Notify, time::Instant};
 
-use super::{Priority, build::Resident, demand::Demand};
+use super::{
+    build::Built,
+    scope::Scope,
+    slots::{Lane, Slot, Slots},
+    table::{Table, TableName},
+};
+use crate::Threshold;
 
-/// Blocks outlast the last query that wanted them by this long, for those that name its snapshot.
+/// A file is kept for this long after the catalog or a query last listed it. The next query may name the
+/// same snapshot, and a home does not know which snapshots its peers' queries hold.
 pub(super) const LINGER: Duration = Duration::from_secs(10);
+/// So many are built in about a round trip.
+const FEW_ROWS: Threshold<u64> = Threshold::new(100_000);
+/// The follower builds so many at once. A query waits for no more, so it never waits behind a backlog.
+pub(super) const LIVE_ROWS_MAX: Threshold<u64> = Threshold::new(600_000);
 
 /// This node's share of the window.
 pub struct Window {
@@ -21,15 +43,22 @@ pub struct Window {
     pub(super) rows_min: u64,
     pub(super) bytes_max: usize,
     pub(super) usage: Usage,
-    pub(super) demand: Mutex<Demand>,
-    files: Mutex<AHashMap<ObjectName, Held>>,
+    pub(super) state: Mutex<State>,
+    /// Tells the follower that a slot is due.
+    pub(super) has_work: Notify,
+    pins: Mutex<Vec<Weak<Pin>>>,
 }
 
-struct Held {
-    resident: Arc<Resident>,
-    kept_until: Instant,
-    /// Whether more than its late rows have been wanted.
-    is_large: bool,
+#[derive(Default)]
+pub(super) struct State {
+    pub tables: AHashMap<TableName, Table>,
+    pub slots: Slots,
+}
+
+/// While a query holds it, the files of its snapshot are kept as if no time had passed, room permitting.
+pub(crate) struct Pin {
+    version: Version,
+    pub(super) since: Instant,
 }
 
 impl Window {
@@ -40,8 +69,9 @@ impl Window {
             rows_min,
             bytes_max,
             usage: Usage::default(),
-            demand: Mutex::default(),
-            files: Mutex::default(),
+            state: Mutex::default(),
+            has_work: Notify::new(),
+            pins: Mutex::default(),
         }
     }
 
@@ -52,66 +82,114 @@ impl Window {
 
     /// Drops every block. Those that queries are reading go when they finish.
     pub fn empty(&self) {
-        *self.demand.lock() = Demand::default();
-        let _dropped = std::mem::take(&mut *self.files.lock());
+        let _dropped = std::mem::take(&mut *self.state.lock());
     }
 
-    /// Drops the files whose time is up.
+    pub(crate) fn pin(&self, snapshot: &Snapshot) -> Arc<Pin> {
+        let (version, since) = (snapshot.version(), Instant::now());
+        let pin = Arc::new(Pin { version, since });
+        self.pins.lock().push(Arc::downgrade(&pin));
+        pin
+    }
+
+    /// Drops the tables and the files whose time is up.
     pub(super) fn drop_unwanted(&self) {
-        let now = Instant::now();
-        // Freed once the lock is released.
-        let _dropped = Vec::from_iter(self.files.lock().extract_if(|_, it| it.kept_until <= now));
+        let (now, mut pins) = (Instant::now(), Vec::new());
+        (self.pins.lock()).retain(|it| it.upgrade().map(|it| pins.push(it)).is_some());
+        let is_pinned = |slot: &Slot| {
+            let began = slot.file.object.began;
+            (pins.iter()).any(|it| began <= it.version && it.since < slot.kept_until)
+        };
+        let mut state = self.state.lock();
+        state.tables.retain(|_, table| table.age(now));
+        let _dropped = (state.slots).remove(|it| it.kept_until <= now && !is_pinned(it));
+        drop(state);
     }
 
-    /// Keeps the file at least `until` then. `None` if it is new, and there is no room.
-    pub(super) fn resident(
-        &self,
-        file: &Arc<Entry>,
-        priority: Priority,
-        dictionaries: &Arc<Dictionaries>,
-        until: Instant,
-    ) -> Option<Arc<Resident>> {
-        let keep = |held: &mut Held| {
-            held.kept_until = held.kept_until.max(until);
-            held.is_large |= priority != Priority::Late;
-            held.resident.clone()
-        };
-        if let Some(held) = self.files.lock().get_mut(&file.object) {
-            return Some(keep(held));
+    /// The rows below which files are scanned. It is less for a table whose blocks are kept up anyway.
+    pub(super) fn rows_min(&self, table: &TableName) -> u64 {
+        match self.state.lock().tables.contains_key(table) {
+            true => self.rows_min / 16,
+            false => self.rows_min,
         }
-        self.make_room(0, file, priority)?;
-        let new = || Held {
-            resident: Resident::new(file.clone(), dictionaries.clone()),
-            kept_until: until,
-            is_large: false,
-        };
-        let mut files = self.files.lock();
-        Some(keep(files.entry(file.object.clone()).or_insert_with(new)))
     }
 
-    /// Sets `bytes` aside for a file. Large ones give way, the oldest first, so a window that is too small
-    /// holds fewer seconds. They are not built again, since [`Priority::Older`] makes nothing give way.
-    pub(super) fn make_room(
+    pub(super) fn has_many_late_rows(&self, table: &TableName) -> bool {
+        (self.state.lock().tables.get(table)).is_some_and(|it| it.has_many_late_rows)
+    }
+
+    /// The blocks of each file, if they have been built with `parts` or soon are.
+    pub(super) async fn get(
         &self,
-        bytes: usize,
-        file: &Entry,
-        priority: Priority,
-    ) -> Option<Charge> {
-        let bytes_max = priority.share_of(self.bytes_max).checked_sub(bytes)?;
-        while self.bytes() > bytes_max {
-            let mut files = self.files.lock();
-            let large = files.iter().filter(|it| it.1.is_large).map(|it| it.0);
-            let oldest = match priority {
-                Priority::Late => large.min_by_key(|it| it.began)?,
-                Priority::Flushed => {
-                    (large.min_by_key(|it| it.began)).filter(|it| it.began < file.object.began)?
+        table: &TableName,
+        parts: &Arc<[Part]>,
+        files: &[(&Arc<Entry>, Scope)],
+    ) -> Vec<Option<Arc<Built>>> {
+        let (mut found, mut awaited) = (vec![None; files.len()], Vec::new());
+        if !files.is_empty() {
+            let until = Instant::now() + LINGER;
+            let mut state = self.state.lock();
+            let is_followed = state.note(table, parts, files, &self.usage);
+            let slots = &mut state.slots;
+            let (mut missing, mut rows) = (Vec::new(), 0);
+            for (place, &(file, scope)) in files.iter().enumerate() {
+                let mut held = |scope| {
+                    let slot = slots.get(file, scope)?;
+                    slot.kept_until = slot.kept_until.max(until);
+                    slot.with(parts)
+                };
+                found[place] =
+                    held(scope).or_else(|| (scope == Scope::Late).then(|| held(Scope::All))?);
+                if found[place].is_none() && !slots.is_beyond_horizon(file, scope) {
+                    missing.push(place);
+                    rows += scope.cost(file);
                 }
-                Priority::Older => return None,
-            };
-            let oldest = oldest.clone();
-            let _dropped = files.remove(&oldest);
-            drop(files);
+            }
+            let waits = rows <= if is_followed { LIVE_ROWS_MAX } else { FEW_ROWS }.get();
+            for place in missing.into_iter().filter(|_| waits || is_followed) {
+                let (file, scope) = files[place];
+                match slots.keep(file, scope, until) {
+                    Some(slot) if waits => awaited.push((place, slot.wait_for(parts))),
+                    Some(slot) => _ = slot.make_due(Lane::Backfill),
+                    None => {}
+                }
+                self.has_work.notify_one();
+            }
         }
-        Some(self.usage.charge(bytes))
+        for (place, built) in awaited {
+            found[place] = built.await.ok();
+        }
+        found
+    }
+
+    /// Sets `bytes` aside for building a file. Others start to give way a little before the budget is
+    /// reached, since a block's memory is free only once no query reads it.
+    pub(super) fn make_room(&self, bytes: usize, file: &Entry, scope: Scope) -> Option<Charge> {
+        let bytes_max = self.bytes_max.checked_sub(bytes)?;
+        let excess = (self.bytes() + self.bytes_max / 16).saturating_sub(bytes_max);
+        let has_slack = excess == 0 || self.state.lock().slots.give_way(excess, file, scope);
+        let fits = (has_slack || scope.is_light(file)) && self.bytes() <= bytes_max;
+        fits.then(|| self.usage.charge(bytes))
+    }
+}
+
+impl State {
+    /// Notes what a query asks for. Returns whether new files are built like that.
+    fn note(
+        &mut self,
+        name: &TableName,
+        parts: &[Part],
+        files: &[(&Arc<Entry>, Scope)],
+        usage: &Usage,
+    ) -> bool {
+        let table = (self.tables.entry(name.clone())).or_insert_with(|| Table::new(usage));
+        let large = files.iter().find(|(file, scope)| !scope.is_light(file));
+        let large = large.map(|&(_, scope)| scope);
+        if table.note(parts, large) {
+            let is_own =
+                |it: &&mut Slot| (&it.file.object.tenant, it.file.signal) == (&name.0, name.1);
+            (self.slots.iter().filter(is_own)).for_each(|it| _ = it.make_due(Lane::Backfill));
+        }
+        large.is_none_or(|scope| table.follows(scope))
     }
 }

@@ -1,162 +1,183 @@
-//! Builds blocks as the change feed brings their files, so that queries seldom find one missing.
+//! The follower, which alone builds blocks: those of new files as the change feed brings them, and those
+//! that queries have found missing.
 //!
-//! It is one more waiter for each build (`build`). If it falls behind, it goes on with the newest files, and
-//! leaves those that it has skipped to whoever needs them.
+//! If it falls behind, it goes on with the newest files, and queries scan those that it has yet to build.
 
-use std::{cmp::Reverse, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use ahash::AHashMap;
+use futures::future::join;
 use stratum_catalog::Snapshot;
 use stratum_model::{Entry, Nanos, TimeRange};
-use stratum_store::Reads;
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
 
 use super::{
-    Priority, Window,
-    build::{Resident, Wanted},
-    cache::LINGER,
-    demand::{Table, TableName},
-    priority::{few_rows, is_small},
+    Window,
+    build::Build,
+    cache::{LINGER, LIVE_ROWS_MAX, State},
     recent::RECENT,
+    scope::{Scope, few_rows, is_small},
+    slots::Lane,
+    table::TableName,
 };
-use crate::{Resources, Result, Threshold};
+use crate::{QueryError, Resources, Threshold};
 
 /// Each node spends some 4% of a core and 100 MB on so many.
 const COPIED_LATE_ROWS_MAX: Threshold<u64> = Threshold::new(600_000);
+/// A build holds some 250 bytes a row, and builds should not push many finished blocks out.
+const BUDGET_BYTES_PER_BUILT_ROW: usize = 2000;
+const LIVE_FILES_MAX: usize = 256;
 /// The least and the most between two looks at the catalog.
 const PAUSE: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 
-/// Keeps up the blocks of one priority.
-struct Follower {
-    priority: Priority,
-    files_at_once_max: usize,
-    /// How long blocks are kept once their file has left the catalog.
-    keeps_for: Duration,
-    /// By the random part of its name: how many parts of each file have been asked for.
-    asked: AHashMap<u64, usize>,
-    /// The same, as of the look before.
-    asked_before: AHashMap<u64, usize>,
-    building: JoinSet<Result<()>>,
+/// The builds that are under way in one lane.
+#[derive(Default)]
+struct InFlight {
+    files: usize,
+    rows: u64,
 }
 
 impl Window {
-    /// Runs until it is dropped. Failures are left for a query to meet and report.
+    /// Runs until it is dropped. A file that cannot be built is scanned, and that query reports why.
     pub async fn follow(resources: Arc<Resources>) {
-        let (window, recent) = (&resources.window, Duration::from_nanos(RECENT as u64));
-        let mut changes = window.catalog.changes();
-        let mut followers = [
-            Follower::new(Priority::Late, 128, LINGER),
-            Follower::new(Priority::Flushed, 2 * resources.cores, recent),
-        ];
-        while !matches!(timeout(PAUSE_MAX, changes.changed()).await, Ok(Err(_))) {
-            let tables = window.demand.lock().current();
-            followers.iter_mut().for_each(Follower::begin_look);
-            if !tables.is_empty()
-                && let Some(snapshot) = window.catalog.local_snapshot()
-            {
-                window.demand.lock().note_version(snapshot.version());
-                for (name, table) in &tables {
-                    look(&resources, &snapshot, name, table, &mut followers);
-                }
-            }
-            window.drop_unwanted();
-            metrics::gauge!("stratum_window_bytes").set(window.bytes() as f64);
-            sleep(PAUSE).await;
-        }
+        join(watch_catalog(&resources), build_due(&resources)).await;
     }
 }
 
-fn look(
-    resources: &Arc<Resources>,
-    snapshot: &Snapshot,
-    name: &TableName,
-    table: &Table,
-    [of_late, of_flushed]: &mut [Follower; 2],
-) {
+async fn watch_catalog(resources: &Resources) {
+    let window = &resources.window;
+    let mut changes = window.catalog.changes();
+    while !matches!(timeout(PAUSE_MAX, changes.changed()).await, Ok(Err(_))) {
+        let tables = Vec::from_iter(window.state.lock().tables.keys().cloned());
+        if !tables.is_empty()
+            && let Some(snapshot) = window.catalog.local_snapshot()
+        {
+            (tables.iter()).for_each(|name| look(resources, &snapshot, name));
+            window.has_work.notify_one();
+        }
+        window.drop_unwanted();
+        metrics::gauge!("stratum_window_bytes").set(window.bytes() as f64);
+        sleep(PAUSE).await;
+    }
+}
+
+/// Keeps the table's files that the next query will need of this node, and makes the new ones due.
+fn look(resources: &Resources, snapshot: &Snapshot, name: &TableName) {
+    let window = &resources.window;
     // A first merge leaves small files of timely rows too, and those have stand-ins.
-    let now = (resources.window.catalog.clock()).map_or(Nanos::MAX, |clock| clock.now);
+    let now = window.catalog.clock().map_or(Nanos::MAX, |clock| clock.now);
     let files = snapshot.unsummarized(&name.0, name.1, TimeRange::ALL);
     let files = files.filter(|it| !it.covered || it.times.hull().min < now - RECENT);
     let with_late = files.filter_map(|file| Some((few_rows(&file, &[])?, file)));
     let (late_rows, mut with_late): (Vec<_>, Vec<_>) = with_late.unzip();
     // With some hysteresis, since each change has them built anew.
-    let late_rows_max = COPIED_LATE_ROWS_MAX.get() / if table.has_many_late_rows { 2 } else { 1 };
-    let are_many = late_rows.iter().sum::<u64>() > late_rows_max;
-    if let Some(table) = resources.window.demand.lock().tables.get_mut(name) {
-        table.has_many_late_rows = are_many;
-    }
+    let had_many = window.has_many_late_rows(name);
+    let are_many = late_rows.iter().sum::<u64>() > COPIED_LATE_ROWS_MAX.get() >> u8::from(had_many);
     if are_many {
         resources.cluster.keep_own(&mut with_late);
     }
-    of_late.keep_up(resources, table, with_late);
-
     let mut flushed = Vec::from_iter(snapshot.uncovered(&name.0, name.1, TimeRange::ALL));
     resources.cluster.keep_own(&mut flushed);
-    of_flushed.keep_up(resources, table, flushed);
+
+    let State { tables, slots } = &mut *window.state.lock();
+    let Some(table) = tables.get_mut(name) else {
+        return;
+    };
+    table.has_many_late_rows = are_many;
+    let mut keep = |file: &Arc<Entry>, scope, until| {
+        if let Some(slot) = slots.keep(file, scope, until).filter(|it| it.is_new()) {
+            slot.make_due(Lane::Live);
+        }
+    };
+    let soon = Instant::now() + LINGER;
+    for file in &with_late {
+        (Scope::light(file, &[]).into_iter()).for_each(|scope| keep(file, scope, soon));
+    }
+    let as_stand_in = soon + Duration::from_nanos(RECENT as u64);
+    for file in &flushed {
+        let is_wanted = |scope: &Scope| match is_small(file) {
+            true => *scope == Scope::All,
+            false => table.follows(*scope),
+        };
+        let wanted = [Scope::Ids, Scope::All].into_iter().filter(is_wanted);
+        wanted.for_each(|scope| keep(file, scope, as_stand_in));
+    }
 }
 
-impl Follower {
-    fn new(priority: Priority, files_at_once_max: usize, keeps_for: Duration) -> Self {
-        Self {
-            priority,
-            files_at_once_max,
-            keeps_for,
-            asked: AHashMap::new(),
-            asked_before: AHashMap::new(),
-            building: JoinSet::new(),
+async fn build_due(resources: &Arc<Resources>) {
+    let (mut lanes, mut building) = (<[InFlight; 2]>::default(), JoinSet::new());
+    loop {
+        for (lane, build) in take_due(resources, &mut lanes) {
+            let (resources, rows) = (resources.clone(), build.scope.cost(&build.file));
+            building.spawn(async move {
+                run(build, resources).await;
+                (lane, rows)
+            });
         }
-    }
-
-    fn begin_look(&mut self) {
-        self.asked_before = std::mem::take(&mut self.asked);
-        while self.building.try_join_next().is_some() {}
-    }
-
-    /// Keeps `files`, and builds the new ones.
-    fn keep_up(&mut self, resources: &Arc<Resources>, table: &Table, mut files: Vec<Arc<Entry>>) {
-        let (priority, until) = (self.priority, Instant::now() + self.keeps_for);
-        let parts = table.parts(priority);
-        files.retain(|file| !parts.is_empty() || priority == Priority::Flushed && is_small(file));
-        files.sort_unstable_by_key(|file| Reverse(file.object.began));
-        for file in files {
-            let mut asked = self
-                .asked_before
-                .get(&file.object.unique)
-                .copied()
-                .unwrap_or(0);
-            if let Some(file) =
-                (resources.window).resident(&file, priority, &table.dictionaries, until)
-                && asked != parts.len()
-                && self.building.len() < self.files_at_once_max
-            {
-                asked = parts.len();
-                let wanted = Wanted {
-                    resources: resources.clone(),
-                    parts: parts.clone(),
-                    priority,
-                    reads: Reads::unpinned(),
-                };
-                let account = resources.scheduler.open_account();
-                account.expect_more(priority.ranks_as());
-                account.stop_ageing();
-                account.spawn(&mut self.building, build(file, wanted));
+        tokio::select! {
+            () = resources.window.has_work.notified() => {}
+            Some(Ok((lane, rows))) = building.join_next() => {
+                lanes[lane as usize].files -= 1;
+                lanes[lane as usize].rows -= rows;
             }
-            self.asked.insert(file.object.unique, asked);
         }
     }
 }
 
-async fn build(file: Arc<Resident>, wanted: Wanted) -> Result<()> {
-    if let Some(opened) = file.open(&wanted.resources, &wanted.reads).await {
-        let (mut slots, late) = (Vec::from_iter(&opened.slots), opened.footer.late_groups());
-        if wanted.priority == Priority::Late && !late.is_empty() {
-            slots.retain(|slot| late.contains(&slot.groups.start));
+/// As many as their lanes have room for.
+fn take_due(resources: &Resources, lanes: &mut [InFlight; 2]) -> Vec<(Lane, Build)> {
+    let affordable = (resources.window.bytes_max / BUDGET_BYTES_PER_BUILT_ROW) as u64;
+    let rows_max = LIVE_ROWS_MAX.get().min(affordable);
+    let (State { tables, slots }, mut builds) = (&mut *resources.window.state.lock(), Vec::new());
+    for (lane, slot) in slots.due() {
+        let in_flight = &mut lanes[lane as usize];
+        let has_room = match lane {
+            _ if in_flight.rows > rows_max => false,
+            Lane::Live => in_flight.files < LIVE_FILES_MAX,
+            Lane::Backfill => in_flight.files < resources.cores,
+        };
+        if !has_room {
+            continue;
         }
-        file.complete(&slots, &wanted).await;
+        let (file, scope, earlier) = (slot.file.clone(), slot.scope, slot.built.clone());
+        let Some(table) = tables.get(&(file.object.tenant.clone(), file.signal)) else {
+            slot.end_build(None);
+            continue;
+        };
+        let parts =
+            BTreeSet::from_iter(slot.begin_build().chain(table.parts(&file, scope)).cloned());
+        in_flight.files += 1;
+        in_flight.rows += scope.cost(&file);
+        let build = Build {
+            file,
+            scope,
+            parts,
+            earlier,
+            dictionaries: table.dictionaries.clone(),
+        };
+        builds.push((lane, build));
     }
-    Ok(())
+    builds
+}
+
+/// It is ranked as a query of its own, and neither its memory nor its panic is any waiter's.
+async fn run(build: Build, resources: Arc<Resources>) {
+    let (file, scope, account) = (
+        build.file.clone(),
+        build.scope,
+        resources.scheduler.open_account(),
+    );
+    let built = account.run(build.run(resources.clone())).await;
+    let outcome = match built {
+        Ok(_) => "built",
+        Err(QueryError::Overloaded(_)) => "no_room",
+        Err(_) => "failed",
+    };
+    metrics::counter!("stratum_window_builds_total", "outcome" => outcome).increment(1);
+    if let Some(slot) = resources.window.state.lock().slots.get(&file, scope) {
+        slot.end_build(built.ok());
+    }
 }

@@ -8,8 +8,8 @@
 //!    were made of (`recent`, `first_rows`).
 //! 2. Late rows are few, and every node holds them all. For the others the request goes to each file's
 //!    home, in one call to each (`ask`).
-//! 3. A node gets the blocks (`obtain`), and builds what they lack, once for all who wait (`build`). Mostly
-//!    they lack nothing, since what queries have needed lately (`demand`) is built as files arrive (`follow`).
+//! 3. A node takes the blocks that it holds (`held`, `cache`). No query builds any: the follower does, as
+//!    files arrive (`follow`, `build`), with the parts that queries have lately named (`table`).
 //! 4. It selects the matching rows (`selector`), and answers with their partial states, with the numbers
 //!    of the first few, or with the files that may have an id (`read`).
 //!
@@ -20,19 +20,19 @@
 mod ask;
 mod build;
 mod cache;
-mod demand;
 mod first_rows;
 mod follow;
 mod gathered;
-mod obtain;
+mod held;
 mod plan;
-mod priority;
 mod read;
 mod recent;
+mod scope;
 mod selector;
+mod slots;
+mod table;
 
-use self::priority::Priority;
-pub(crate) use self::{ask::WindowShare, gathered::Gathered};
+pub(crate) use self::{ask::WindowShare, cache::Pin, gathered::Gathered};
 pub use self::{
     cache::Window,
     read::{FoundRow, WindowFile, WindowRead},

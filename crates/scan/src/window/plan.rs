@@ -3,9 +3,9 @@
 use stratum_format::{Column, Fixed};
 use stratum_model::Entry;
 use stratum_plan::{Output, Predicate, Scalar};
-use stratum_window::{Part, Tokens};
+use stratum_window::Part;
 
-use super::{priority::is_small, selector::phrase_of};
+use super::{scope::is_small, selector::phrase_of};
 use crate::Scan;
 
 /// For more, a home's answer would be long, and reading the rows would be most of the cost anyway.
@@ -58,10 +58,7 @@ impl WindowPlan {
         add_tested(&scan.request.predicate, &mut parts)?;
         parts.sort();
         parts.dedup();
-        // Filters know addresses too.
-        let is_for_filters =
-            scan.filter.seeks_hidden_ids && parts.contains(&Part::Words(Tokens::WithNumbers));
-        (parts.len() <= PARTS_MAX && !is_for_filters).then_some(Self {
+        (parts.len() <= PARTS_MAX).then_some(Self {
             job,
             parts,
             is_for_index: scan.filter.is_for_index(),
@@ -86,7 +83,7 @@ fn add_tested(predicate: &Predicate, parts: &mut Vec<Part>) -> Option<()> {
         }
         Predicate::Not(negated) | Predicate::NotTrue(negated) => add_tested(negated, parts),
         Predicate::Matches(text, _) if text.is(Fixed::Body) => {
-            phrase_of(predicate).map(|(_, tokens)| parts.push(Part::Words(tokens)))
+            phrase_of(predicate).map(|_| parts.push(Part::Words))
         }
         _ => add_columns(predicate.columns(), parts),
     }

@@ -35,10 +35,9 @@ pub struct WindowFile {
     pub file: Arc<Entry>,
     /// The times that are wanted of it: in order, and apart.
     pub windows: Vec<TimeRange>,
-    /// Whether it stands in for the files that it has been merged into.
-    pub is_replaced: bool,
 }
-stratum_wire::message!(WindowFile { 1 file, 2 windows, 3 is_replaced });
+// Field 3 is retired.
+stratum_wire::message!(WindowFile { 1 file, 2 windows });
 
 /// What a home made of some files. They are known by their places among those.
 #[derive(Default)]
@@ -81,7 +80,7 @@ impl Scan {
         };
         let plan = WindowPlan::of(self).filter(|_| files.iter().all(is_own));
         let plan = plan.ok_or_else(|| QueryError::Internal("blocks cannot answer".to_owned()))?;
-        let blocks = self.obtain_blocks(&plan, &files).await?;
+        let blocks = self.held_blocks(&plan, &files).await;
         let (mut read, mut held) = (WindowRead::default(), Vec::new());
         for (file, blocks) in blocks.into_iter().enumerate() {
             match blocks {

@@ -24,14 +24,15 @@ use futures::{
     future::try_join,
     stream::{self, BoxStream},
 };
-use stratum_model::{Entry, MINUTE, Nanos, SECOND, TimeRange};
+use stratum_model::{Entry, MINUTE, Nanos, SECOND, TimeRange, nanos};
 use stratum_plan::Sources;
 use stratum_summary::Resolution;
 
 use super::{
     ask::Answer,
+    cache::LINGER,
     plan::{Job, WindowPlan},
-    priority::is_small,
+    scope::is_small,
 };
 use crate::{Result, Scan, Threshold};
 
@@ -49,10 +50,10 @@ const SCANNED_STAND_INS_MAX: Threshold = Threshold::new(32);
 impl Scan {
     /// Its partial results, if stand-ins are worth asking for some of its times.
     pub(crate) fn with_stand_ins(&self, sources: &Sources) -> Option<Batches> {
-        let (now, filter) = (
-            self.query.resources.window.catalog.clock().ok()?.now,
-            &self.filter,
-        );
+        // What was recent when it took its snapshot is still held.
+        let waited = nanos(self.query.pin.since.elapsed().min(LINGER));
+        let now = self.query.resources.window.catalog.clock().ok()?.now - waited;
+        let filter = &self.filter;
         if filter.window.max < now - LAG_MAX
             || filter.names_ids() && !filter.seeks_plain_words()
             || !self.may_use_window()
@@ -163,10 +164,10 @@ impl Scan {
         if flushed.len() > STAND_INS_MAX.get() || rows(&merged) > all_rows / 4.0 {
             return Ok(None);
         }
-        let mut answer = self.ask_homes(flushed, true).await?;
+        let mut answer = self.ask_homes(flushed).await?;
         let is_too_much = match &services {
             Some(_) => answer.left.len() > SCANNED_STAND_INS_MAX.get(),
-            None => rows(&answer.left) > all_rows / 2.0,
+            None => rows(&answer.left) > all_rows / 4.0,
         };
         if let Some(names) = services {
             merged.retain(|file| names.iter().any(|it| file.services.may_contain(it)));

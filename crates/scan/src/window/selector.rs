@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use stratum_format::{Column, Fixed};
 use stratum_plan::{Pattern, Predicate};
 use stratum_summary::Phrase;
-use stratum_window::{Block, CodeSet, Dictionary, Part, Selection, Tokens};
+use stratum_window::{Block, CodeSet, Dictionary, Part, Selection};
 
 use super::Gathered;
 use crate::{
@@ -29,8 +29,8 @@ pub(super) enum Selector {
     All(Vec<Selector>),
     Any(Vec<Selector>),
     Complement(Box<Selector>),
-    HasBody(Tokens),
-    HasPhrase(Box<Phrase>, Tokens),
+    HasBody,
+    HasPhrase(Box<Phrase>),
     /// It reads only fields.
     Fields(FieldTest),
     /// It reads times or durations.
@@ -43,14 +43,14 @@ pub(super) struct FieldTest {
     passing: Mutex<AHashMap<usize, Arc<CodeSet>>>,
 }
 
-/// What it searches bodies for, if it is such a search and an index of some tokens decides it.
-pub(super) fn phrase_of(predicate: &Predicate) -> Option<(Phrase, Tokens)> {
+/// What it searches bodies for, if it is such a search and the index of words decides it.
+pub(super) fn phrase_of(predicate: &Predicate) -> Option<Phrase> {
     let Predicate::Matches(of, Pattern::Tokens(text)) = predicate else {
         return None;
     };
     let is_apt = of.is(Fixed::Body) && text.len() <= SHORT_NEEDLE_BYTES_MAX;
     let phrase = is_apt.then(|| Phrase::new(text))??;
-    Tokens::needed_for(&phrase).map(|tokens| (phrase, tokens))
+    (!phrase.may_be_masked()).then_some(phrase)
 }
 
 impl Selector {
@@ -71,13 +71,11 @@ impl Selector {
                 true => Self::Complement(Self::new(negated, true, compiler)?.into()),
                 false => Self::new(negated, true, compiler)?,
             },
-            _ if let Some((phrase, tokens)) = phrase_of(predicate) => {
-                let has_it = Self::HasPhrase(phrase.into(), tokens);
+            _ if let Some(phrase) = phrase_of(predicate) => {
+                let has_it = Self::HasPhrase(phrase.into());
                 match wanted {
                     true => has_it,
-                    false => {
-                        Self::All(vec![Self::HasBody(tokens), Self::Complement(has_it.into())])
-                    }
+                    false => Self::All(vec![Self::HasBody, Self::Complement(has_it.into())]),
                 }
             }
             _ if wanted => Self::of_formula(compiler.predicate(predicate)?),
@@ -122,10 +120,8 @@ impl Selector {
                 Some(so_far)
             }
             Self::Complement(of) => of.select(block, rows, interrupt)?.map(|it| !it),
-            Self::HasBody(tokens) => block.words(*tokens).map(|it| it.with_body(rows.clone())),
-            Self::HasPhrase(phrase, tokens) => block
-                .words(*tokens)
-                .and_then(|it| it.select(phrase, rows.clone())),
+            Self::HasBody => block.words().map(|it| it.with_body(rows.clone())),
+            Self::HasPhrase(phrase) => block.words().and_then(|it| it.select(phrase, rows.clone())),
             Self::Fields(test) => Some(test.select(block, rows, interrupt)?),
             Self::Rows(formula) => Some(row_by_row(formula, block, rows, interrupt)?),
         })
