@@ -363,7 +363,8 @@ impl<A: Clone + Send + Sync + 'static> Engine<A> {
     /// `runtime`. They check nobody themselves.
     pub fn peer_routes(&self, runtime: Handle) -> axum::Router {
         let tasks = RemoteTasks::new(self.0.resources.clone(), self.0.runtime_filter_bytes);
-        let routes = tasks.routes(runtime.clone());
+        // Tasks may wait for the window's follower, which ends with the engine.
+        let routes = (tasks.routes(runtime.clone())).layer(axum::Extension(self.clone()));
         let routes = self
             .0
             .tier

@@ -98,7 +98,7 @@ impl Window {
         (self.pins.lock()).retain(|it| it.upgrade().map(|it| pins.push(it)).is_some());
         let is_pinned = |slot: &Slot| {
             let began = slot.file.object.began;
-            (pins.iter()).any(|it| began <= it.version && it.since < slot.kept_until)
+            (pins.iter()).any(|it| began < it.version && it.since < slot.kept_until)
         };
         let mut state = self.state.lock();
         state.tables.retain(|_, table| table.age(now));
