@@ -6,7 +6,7 @@
 //! most. A round of hundreds of GETs cannot afford that, and repeats the slowest fifth.
 //! journal/query-waits.md has what each policy gains and costs.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -14,6 +14,9 @@ use tokio::time::{Instant, timeout};
 
 /// How far one GET moves the threshold. It settles within some hundreds.
 const STEP: f64 = 0.03;
+/// GETs that are sent together are all timed against the same threshold, so they share a step of this size.
+/// With one each, a round of hundreds would overshoot, and the next would get no repeats.
+const SHARED_STEP: f64 = 0.5;
 /// Above it the whole bucket is slow, and gets no more repeats than the thrifty policy allows.
 const THRESHOLD_FIRST: Duration = Duration::from_millis(100);
 /// The first GET that may be repeated.
@@ -62,6 +65,8 @@ impl Policy {
 pub(crate) struct Hedger {
     policy: Policy,
     state: Mutex<State>,
+    /// Each GET holds a clone until it is known whether it is late.
+    unjudged: Arc<()>,
 }
 
 struct State {
@@ -79,6 +84,7 @@ impl Hedger {
         Self {
             policy,
             state: state.into(),
+            unjudged: Arc::default(),
         }
     }
 
@@ -88,11 +94,13 @@ impl Hedger {
         request: impl Fn() -> F,
     ) -> (Result<T, E>, FuturesUnordered<F>) {
         let (started, threshold) = (Instant::now(), self.state.lock().threshold);
+        let step = STEP.min(SHARED_STEP / Arc::strong_count(&self.unjudged) as f64);
+        let mut unjudged = Some(self.unjudged.clone());
         let mut requests = FuturesUnordered::from_iter([request()]);
-        for (repeat, &pause) in self.policy.pauses.iter().enumerate() {
+        for &pause in self.policy.pauses {
             let reply = timeout(threshold.mul_f64(pause), first_reply(&mut requests)).await;
-            if repeat == 0 {
-                self.observe(reply.is_err() || started.elapsed() > threshold);
+            if unjudged.take().is_some() {
+                self.observe(reply.is_err() || started.elapsed() > threshold, step);
             }
             match reply {
                 Ok(reply) => return (reply, requests),
@@ -104,9 +112,9 @@ impl Hedger {
         (first_reply(&mut requests).await, requests)
     }
 
-    fn observe(&self, is_late: bool) {
+    fn observe(&self, is_late: bool, step: f64) {
         let (policy, state) = (self.policy, &mut *self.state.lock());
-        let change = STEP * (f64::from(is_late) - policy.late_share);
+        let change = step * (f64::from(is_late) - policy.late_share);
         let threshold = state.threshold.mul_f64(1.0 + change);
         state.threshold = threshold.clamp(policy.threshold_min, 20 * THRESHOLD_FIRST);
         let share = match state.threshold > THRESHOLD_FIRST {
@@ -187,6 +195,45 @@ mod tests {
         .await;
         // 200 would be slow with no repeat, 40 with one and 8 with two.
         assert!(sent <= 3300 && slow < 30, "{sent} requests, {slow} slow");
+    }
+
+    /// Sends 100 rounds of so many GETs at once, whose waits have a median of 30 ms and a p99 of 150. Gives
+    /// the requests for each GET, and the milliseconds of the rounds after the tenth, in order.
+    async fn run_rounds(policy: Policy, gets: u64) -> (f64, Vec<u128>) {
+        let (hedger, sent, mut rounds) = (Hedger::new(policy), Cell::new(0), Vec::new());
+        let request = || async {
+            sent.set(sent.get() + 1);
+            let mut random = SmallRng::seed_from_u64(sent.get());
+            let normal = (0..12).map(|_| random.random::<f64>()).sum::<f64>() - 6.0;
+            sleep(Duration::from_millis(30).mul_f64((0.69 * normal).exp())).await;
+            Ok::<_, ()>(())
+        };
+        for _ in 0..100 {
+            let started = Instant::now();
+            futures::future::join_all((0..gets).map(|_| hedger.race(request))).await;
+            rounds.push(started.elapsed().as_millis());
+        }
+        let mut rounds = rounds.split_off(10);
+        rounds.sort_unstable();
+        (sent.get() as f64 / (100 * gets) as f64, rounds)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn every_wide_round_has_its_tail_cut_off() {
+        let mut missed = Vec::new();
+        // With no repeats, the median round of 250 takes 200 ms, and one of 700 takes 250.
+        for (policy, gets, millis_max) in [
+            (Policy::EAGER, 20, 150),
+            (Policy::EAGER, 250, 150),
+            (Policy::MODERATE, 300, 180),
+            (Policy::MODERATE, 700, 180),
+        ] {
+            let (sent, rounds) = run_rounds(policy, gets).await;
+            let [median, p90, slowest] = [45, 80, 89].map(|it| rounds[it]);
+            println!("{gets} GETs: {sent:.2} requests each; {median}, {p90} and {slowest} ms");
+            missed.extend((sent > 1.0 + policy.budget_share || p90 > millis_max).then_some(gets));
+        }
+        assert!(missed.is_empty(), "rounds of {missed:?}");
     }
 
     #[tokio::test(start_paused = true)]
