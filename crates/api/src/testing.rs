@@ -91,7 +91,7 @@ pub fn governed_node(
         spill_dir: std::env::temp_dir(),
         fan_out_above_bytes: 0,
         peer_timeout: Default::default(),
-        tier: None,
+        kept_footer_bytes: 0,
         workers,
         slow_query: Duration::MAX,
     };

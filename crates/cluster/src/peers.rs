@@ -11,7 +11,6 @@ use datafusion::execution::memory_pool::MemoryReservation;
 use parking_lot::Mutex;
 use stratum_net::Peers;
 use stratum_scan::Execution;
-use stratum_store::Wait;
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep, timeout},
@@ -138,16 +137,22 @@ impl QueryPeers {
         query: &Execution,
         memory: &MemoryReservation,
     ) -> Result<TaskReply, TaskFailure> {
-        let _waiting = query.account.waits.begin(Wait::Peers);
         let [for_small, for_large] = &self.lanes;
-        let reply = match query.account.is_large() {
-            true => for_large.exchange(peer, task, memory).await,
-            false => tokio::select! {
-                biased;
-                reply = for_small.exchange(peer, task, memory) => reply,
-                failure = self.until_silent(peer, query) => Err(failure),
-            },
+        let exchange = async {
+            match query.account.is_large() {
+                true => for_large.exchange(peer, task, memory).await,
+                false => tokio::select! {
+                    biased;
+                    reply = for_small.exchange(peer, task, memory) => reply,
+                    failure = self.until_silent(peer, query) => Err(failure),
+                },
+            }
         };
+        let rounds = |reply: &Result<TaskReply, _>| {
+            let spent = reply.as_ref().ok().and_then(|it| it.spent.as_ref());
+            spent.map_or(0, |it| it.rounds)
+        };
+        let reply = query.account.waits.time_call(exchange, rounds).await;
         if matches!(reply, Err(TaskFailure::Lost(_))) && !query.account.is_large() {
             let until = Instant::now() + REST_WHEN_SILENT;
             self.members.lock().resting_until.insert(peer.into(), until);

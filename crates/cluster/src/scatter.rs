@@ -139,12 +139,7 @@ impl Scatter for ScatterGather {
         let Some(dispatch) = &mut self.dispatch else {
             return Ok(Some(morsel));
         };
-        if scan.query.resources.store.is_in_tier(morsel.file()) {
-            let home = dispatch.homes.first(morsel.file().unique);
-            dispatch.schedule.push_to(home, morsel, weight);
-        } else {
-            dispatch.schedule.push(morsel.block(), morsel, weight);
-        }
+        dispatch.schedule.push(morsel.block(), morsel, weight);
         while let Some(result) = dispatch.in_flight.try_join_next() {
             dispatch.land(&self.shared, result??);
         }

@@ -52,11 +52,7 @@ impl<T> Schedule<T> {
     pub fn push(&mut self, key: impl Hash, morsel: T, weight: usize) {
         let mut hasher = Xxh3::new();
         key.hash(&mut hasher);
-        self.push_to(self.homes.first(hasher.digest()), morsel, weight);
-    }
-
-    /// For a morsel whose bytes are on that node's disk.
-    pub fn push_to(&mut self, home: usize, morsel: T, weight: usize) {
+        let home = self.homes.first(hasher.digest());
         self.nodes[home].queue.push_back((morsel, weight));
     }
 

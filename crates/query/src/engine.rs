@@ -20,7 +20,6 @@ use stratum_scan::{
 };
 use stratum_sql::{Host, Planner};
 use stratum_store::{Store, Wait};
-use stratum_tier::Tier;
 use stratum_worker::{Invitation, Pool, Statement};
 use tokio::{runtime::Handle, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
@@ -138,7 +137,6 @@ struct Inner {
     catalog: Catalog,
     resources: Arc<Resources>,
     peers: Arc<QueryPeers>,
-    tier: Option<Arc<Tier>>,
     interest: Arc<Interest>,
     sql: SqlRunner,
     /// This and the next are shared among tenants, and their people. A tenant's searches, its SQL and
@@ -242,14 +240,8 @@ impl NodeEngine {
             config.peer_timeout,
         );
         let (peers, interest) = (Arc::new(peers), Arc::<Interest>::default());
-        let start_tier = |it| Tier::start(catalog.clone(), store.clone(), peers.clone(), it);
-        let tier = config.tier.map(start_tier).map(Arc::new);
-        let store = match &tier {
-            Some(tier) => store.with_tier(tier.clone()),
-            None => store,
-        };
         let resources = Resources {
-            footers: FooterCache::new(store.clone(), footer_bytes),
+            footers: FooterCache::new(store.clone(), footer_bytes, config.kept_footer_bytes),
             store,
             memory: QueryMemory::new(pool_bytes, runtime.clone()),
             read_ahead: ReadAhead::new(read_ahead_bytes),
@@ -290,7 +282,6 @@ impl NodeEngine {
                 _window: AbortOnDropHandle::new(tokio::spawn(Window::follow(resources.clone()))),
                 resources,
                 peers,
-                tier,
                 interest,
                 sql: match config.workers {
                     Some(workers) => SqlRunner::Workers(Pool::new(
@@ -365,11 +356,6 @@ impl<A: Clone + Send + Sync + 'static> Engine<A> {
         let tasks = RemoteTasks::new(self.0.resources.clone(), self.0.runtime_filter_bytes);
         // Tasks may wait for the window's follower, which ends with the engine.
         let routes = (tasks.routes(runtime.clone())).layer(axum::Extension(self.clone()));
-        let routes = self
-            .0
-            .tier
-            .iter()
-            .fold(routes, |routes, tier| routes.merge(tier.peer_routes()));
         let SqlRunner::Workers(pool) = &self.0.sql else {
             return routes;
         };

@@ -30,7 +30,6 @@ pub use stratum_scan::{
     SUM_OVERFLOW, Stats, bytes_of, equal_rows_at_end, evaluate_alone, passing, row_digest,
 };
 pub use stratum_sql::ROLES_KEY;
-pub use stratum_tier::Config as TierConfig;
 pub use traces::{
     Calls, CallsByServices, JoinedSpans, SpanCounts, SpanJoin, Trace, TraceSearch, TraceSummary,
     service_of, shorten_largest, shown_service,

@@ -233,13 +233,9 @@ impl<O: Reducer> Planner<O> {
     /// Of a look-up that has planned so many bytes before these candidates of one file. A service's second lies
     /// in several files until they are merged, so most of the row groups that the index leads to lack the trace.
     fn tests_traces_first(&self, candidates: &[Candidate], planned_bytes: usize) -> bool {
-        let store = &self.scan.query.resources.store;
-        let is_cheap =
-            |file: &Entry| planned_bytes > ROUND_BYTES.get() / 2 || store.is_in_tier(&file.object);
         self.scan.filter.tests_only_traces()
-            && candidates
-                .first()
-                .is_some_and(|it| it.file.covered && is_cheap(&it.file))
+            && planned_bytes > ROUND_BYTES.get() / 2
+            && candidates.first().is_some_and(|it| it.file.covered)
     }
 
     /// Candidates of one file must come together, in its order.

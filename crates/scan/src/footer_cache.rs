@@ -13,7 +13,7 @@ use stratum_model::{Entry, Extent, Kind, ObjectName};
 use stratum_store::{Reads, Store, StoreError};
 use stratum_summary::{Segment, SegmentEntry, SummaryFooter};
 
-use crate::{cpu_scheduler::pause_if_due, error::Result};
+use crate::{KeptFooters, cpu_scheduler::pause_if_due, error::Result};
 
 /// A GET of this much costs about what the smallest does.
 const TINY_BYTES_MAX: u64 = 64 << 10;
@@ -70,16 +70,20 @@ pub struct FooterCache {
     /// their footers.
     id_filters: Pool,
     others: Pool,
+    /// They are asked before the bucket.
+    pub kept: Arc<KeptFooters>,
 }
 
 impl FooterCache {
-    pub fn new(store: Store, memory_bytes: usize) -> Self {
+    /// `kept_bytes` are beside the `memory_bytes` of what is parsed.
+    pub fn new(store: Store, memory_bytes: usize, kept_bytes: usize) -> Self {
         let weigh = |_: &_, parsed: &Parsed| OVERHEAD_BYTES + parsed.memory_bytes;
         let pool = |bytes| CacheBuilder::new(bytes).with_weighter(weigh).build();
         Self {
             store,
             id_filters: pool(memory_bytes / 4),
             others: pool(memory_bytes / 4 * 3),
+            kept: KeptFooters::new(kept_bytes).into(),
         }
     }
 
@@ -90,6 +94,7 @@ impl FooterCache {
     pub fn empty(&self) {
         self.id_filters.evict_all();
         self.others.evict_all();
+        self.kept.empty();
     }
 
     pub async fn data(&self, entry: &Entry, reads: &Reads) -> Result<Arc<Footer>> {
@@ -97,7 +102,7 @@ impl FooterCache {
             entry,
             entry.footer,
             reads,
-            Footer::decode,
+            Footer::decode_lazily,
             Footer::memory_bytes,
         )
         .await
@@ -299,7 +304,9 @@ impl FooterCache {
         extent: Extent,
         reads: &Reads,
     ) -> Result<Vec<Bytes>, StoreError> {
-        if is_tiny(entry) {
+        if let Some(kept) = self.kept.get(entry).filter(|_| extent == entry.footer) {
+            Ok(vec![kept])
+        } else if is_tiny(entry) {
             read_data(&self.store, entry, &[extent], reads).await
         } else {
             self.store
@@ -319,7 +326,7 @@ mod tests {
     #[tokio::test]
     async fn small_parts_of_an_index_push_out_only_each_other() {
         let store = Store::in_memory();
-        let footers = FooterCache::new(store.clone(), 8 << 20);
+        let footers = FooterCache::new(store.clone(), 8 << 20, 0);
         let mut rows = RowsBuilder::new(Signal::Logs);
         rows.push_log(&Log::default());
         let file = encode_file(&[rows.finish()]).unwrap();

@@ -33,6 +33,7 @@ mod filter;
 mod finish;
 mod footer_cache;
 mod interrupt;
+mod kept_footers;
 mod long_poll;
 mod look_up;
 mod members;
@@ -79,6 +80,7 @@ pub use self::{
     finish::{Batches, condense, finish},
     footer_cache::FooterCache,
     interrupt::{Interrupt, InterruptOnDrop},
+    kept_footers::KeptFooters,
     memory_pool::{QueryMemory, SPILL_BYTES_MAX},
     morsel::{Morsel, Step},
     page::{Pick, equal_rows_at_end, pick_rows, row_digest},

@@ -168,7 +168,7 @@ impl Morsel {
 
     fn extents_to_send(&self) -> Vec<Extent> {
         let Self { scan, step, .. } = self;
-        if scan.query.account.is_large() || scan.query.resources.store.is_in_tier(self.file()) {
+        if scan.query.account.is_large() {
             return Vec::new();
         }
         let first = |it| step.first_extents(scan, it, scan.batcher.columns(it));

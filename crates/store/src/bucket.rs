@@ -15,6 +15,7 @@ use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
     backend::Backend,
+    body::Body,
     budget::Budget,
     error::{Result, StoreError},
     folder::Effect,
@@ -156,15 +157,16 @@ impl Bucket {
         Ok(())
     }
 
-    /// The bytes of a range, in a buffer of their own; fewer if the object ends early.
-    pub async fn get_range(
+    /// The bytes of each range, by one GET, each in a buffer of its own; fewer if the object ends early.
+    /// The ranges are in the order of their starts.
+    pub async fn get_ranges(
         &self,
         object: &ObjectName,
-        range: Range<u64>,
+        wanted: &[Range<u64>],
         reads: &Reads,
-    ) -> Result<Bytes> {
+    ) -> Result<Vec<Bytes>> {
         let began = Instant::now();
-        let fetched = self.fetch_range(object, range, reads).await;
+        let fetched = self.fetch_ranges(object, wanted, reads).await;
         let is_prompt = began.elapsed() < LOSS_REPORTED_WITHIN;
         let is_loss = |it: &&StoreError| is_prompt || !matches!(it, StoreError::Missing(_));
         if reads.is_pinned()
@@ -175,12 +177,13 @@ impl Bucket {
         fetched
     }
 
-    async fn fetch_range(
+    async fn fetch_ranges(
         &self,
         object: &ObjectName,
-        range: Range<u64>,
+        wanted: &[Range<u64>],
         reads: &Reads,
-    ) -> Result<Bytes> {
+    ) -> Result<Vec<Bytes>> {
+        let range = wanted[0].start..wanted.iter().fold(0, |end, it| it.end.max(end));
         let attempt = |timeout: Duration| {
             let range = range.clone();
             async move {
@@ -188,7 +191,11 @@ impl Bucket {
                 let _permit = self.gets_in_flight.acquire().await;
                 let deadline = timeout * SLOW_BODY_FACTOR
                     + transfer_time_max((range.end - range.start) as usize);
-                within(deadline, self.get_once(object, range, timeout, reads)).await?
+                within(
+                    deadline,
+                    self.get_once(object, range, wanted, timeout, reads),
+                )
+                .await?
             }
         };
         let (outage, timeout) = (&self.outage, self.backend.timeout);
@@ -197,7 +204,7 @@ impl Bucket {
             Err(error) if outage.is_on() => Err(error),
             // The client reports a range that starts past the end like any passing fault.
             Err(StoreError::Unavailable(_)) if self.ends_before(object, range.end, reads).await => {
-                Ok(Bytes::new())
+                Ok(vec![Bytes::new(); wanted.len()])
             }
             Err(error @ StoreError::Unavailable(_)) => {
                 if outage.answers() == answers {
@@ -206,7 +213,7 @@ impl Bucket {
                 let around = self
                     .read_around_bad_sectors(&object.to_string(), range)
                     .await;
-                around.ok_or(error)
+                around.map(|it| Body::cut(wanted, it)).ok_or(error)
             }
             result => result,
         }
@@ -237,9 +244,10 @@ impl Bucket {
         &self,
         object: &ObjectName,
         range: Range<u64>,
+        wanted: &[Range<u64>],
         timeout: Duration,
         reads: &Reads,
-    ) -> Result<Bytes, Failure> {
+    ) -> Result<Vec<Bytes>, Failure> {
         let path = path(object);
         let request = || {
             reads.count_request();
@@ -267,27 +275,28 @@ impl Bucket {
         self.outage.note_answer();
         let first_byte = Instant::now();
         let length = (reply.range.end - reply.range.start) as usize;
-        let body = if let GetResultPayload::Stream(mut chunks) = reply.payload {
-            let mut body = Vec::with_capacity(length);
+        let (parts, arrived) = if let GetResultPayload::Stream(mut chunks) = reply.payload {
+            let mut body = Body::new(wanted, range.start..range.start + length as u64);
             while let Some(chunk) = within(timeout, chunks.try_next()).await?? {
                 reads.count_bytes(chunk.len());
-                body.extend_from_slice(&chunk);
+                body.push(&chunk);
             }
-            body.into()
+            let arrived = (body.position - range.start) as usize;
+            (body.finish(), arrived)
         } else {
-            reply
-                .bytes()
-                .await
-                .inspect(|body| reads.count_bytes(body.len()))?
+            let whole = reply.bytes().await?;
+            let arrived = whole.len();
+            reads.count_bytes(arrived);
+            (Body::cut(wanted, whole), arrived)
         };
-        metrics::counter!("stratum_store_read_bytes_total").increment(body.len() as u64);
-        if body.len() != length {
+        metrics::counter!("stratum_store_read_bytes_total").increment(arrived as u64);
+        if arrived != length {
             return Err(
                 StoreError::Unavailable(format!("a reply for {object} was cut short")).into(),
             );
         }
         self.throttle.observe(length, first_byte.elapsed());
-        Ok(body)
+        Ok(parts)
     }
 
     /// A disk has no tail that a second read would miss, and a throttled bucket has no request to spare.
@@ -330,7 +339,11 @@ impl Bucket {
     pub async fn get_whole(&self, object: &ObjectName, bytes: u64) -> Result<Bytes> {
         let reads = &Reads::default();
         let mut parts = stream::iter((0..bytes).step_by(PART_BYTES as usize))
-            .map(|start| self.fetch_range(object, start..bytes.min(start + PART_BYTES), reads))
+            .map(|start| async move {
+                let part = start..bytes.min(start + PART_BYTES);
+                let fetched = self.fetch_ranges(object, std::slice::from_ref(&part), reads);
+                fetched.await.map(|mut parts| parts.remove(0))
+            })
             .buffered(PARTS_IN_FLIGHT_MAX);
         let mut whole = Vec::new();
         while let Some(part) = parts.try_next().await? {

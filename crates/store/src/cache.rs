@@ -21,8 +21,9 @@ use foyer::{
     HybridCacheBuilder, HybridCachePolicy, HybridCacheProperties, Location, RecoverMode,
     S3FifoConfig,
 };
+use parking_lot::Mutex;
 use stratum_model::{Digest, Extent, ObjectName};
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::Instant};
 
 use crate::error::{Result, StoreError};
 
@@ -39,6 +40,9 @@ const WRITE_BUFFERS_BYTES: u64 = 3 * BLOCK_BYTES;
 const DISK_BYTES_MIN: u64 = 4 * BLOCK_BYTES;
 /// By then the bucket would have been quicker.
 const DISK_TIMEOUT: Duration = Duration::from_millis(250);
+/// The disk is overwritten no faster than this, but for a burst of a quarter of it. A busy node reads its size
+/// in a minute or two, and would pay for copies that were gone before anybody came back for them.
+const DISK_TURNOVER: Duration = Duration::from_mins(30);
 
 #[derive(Clone, Debug)]
 pub struct CacheConfig {
@@ -101,6 +105,8 @@ pub(crate) struct Cache {
     extent_bytes_max: usize,
     bytes: u64,
     inserted_bytes: Arc<AtomicU64>,
+    /// When the disk would have taken all that it was promised, at the pace of [`DISK_TURNOVER`].
+    spilled_by: Arc<Mutex<Instant>>,
     loads: Arc<Semaphore>,
 }
 
@@ -166,6 +172,7 @@ impl Cache {
             extent_bytes_max,
             bytes,
             inserted_bytes: Arc::default(),
+            spilled_by: Mutex::new(Instant::now()).into(),
             loads: Semaphore::new(loads_max(memory_bytes)).into(),
         })
     }
@@ -206,21 +213,27 @@ impl Cache {
     }
 
     pub fn insert(&self, key: Key, bytes: Bytes) {
-        self.insert_in(Location::Default, key, bytes);
-    }
-
-    /// For bytes that are on some node's disk already.
-    pub fn insert_in_memory(&self, key: Key, bytes: Bytes) {
-        self.insert_in(Location::InMem, key, bytes);
-    }
-
-    fn insert_in(&self, location: Location, key: Key, bytes: Bytes) {
         if bytes.len() <= self.extent_bytes_max {
             self.inserted_bytes.fetch_add(bytes.len() as u64, Relaxed);
+            let location = match self.disk.is_some() && self.may_spill(bytes.len()) {
+                true => Location::Default,
+                false => Location::InMem,
+            };
             let properties = HybridCacheProperties::default().with_location(location);
             self.entries
                 .insert_with_properties(key, Cached(bytes), properties);
         }
+    }
+
+    /// Whether so many bytes may go to the disk when they leave memory. If so, they are counted.
+    fn may_spill(&self, bytes: usize) -> bool {
+        let (now, mut spilled_by) = (Instant::now(), self.spilled_by.lock());
+        let end = now.max(*spilled_by) + DISK_TURNOVER.mul_f64(bytes as f64 / self.bytes as f64);
+        let may = end - now <= DISK_TURNOVER / 4;
+        if may {
+            *spilled_by = end;
+        }
+        may
     }
 
     /// What the disk has no room or time for is forgotten.
@@ -367,6 +380,26 @@ mod tests {
         assert!(cache.may_be_on_disk(&key));
         assert_eq!(cache.load(key).await, Some(bytes.clone()));
         assert_eq!(cache.in_memory(&key), Some(bytes));
+    }
+
+    #[tokio::test]
+    async fn the_disk_takes_a_quarter_of_the_cache_at_once_and_then_more_as_time_passes() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let cache = overflowing(file.path()).await;
+        let spills = async |indices: std::ops::Range<u8>| {
+            for (key, bytes) in indices.clone().map(extent) {
+                cache.insert(key, bytes);
+                cache.empty_memory();
+                cache.entries.storage().wait().await;
+            }
+            (indices.map(extent).filter(|it| cache.may_be_on_disk(&it.0))).count()
+        };
+        let quarter = cache.bytes as usize / 4 / EXTENT_BYTES;
+        assert!((quarter..quarter + 10).contains(&(40 + spills(40..200).await)));
+        tokio::time::pause();
+        tokio::time::advance(DISK_TURNOVER).await;
+        tokio::time::resume();
+        assert_eq!(spills(200..250).await, 50);
     }
 
     #[tokio::test]

@@ -4,12 +4,13 @@
 //! wherever it came from.
 //!
 //! A read passes through `reader` (shared GETs), `cache`, `throttle` (small queries first), `join`
-//! (few GETs), `tier` (copies on query nodes) and `bucket` (one patient request), which keeps to the `budget` of a bucket that has
+//! (few GETs) and `bucket` (one patient request), which keeps to the `budget` of a bucket that has
 //! said to slow down. Nothing here knows what an object holds.
 
 mod absence;
 mod authenticity;
 mod backend;
+mod body;
 mod bucket;
 mod budget;
 mod cache;
@@ -42,7 +43,6 @@ mod reader;
 mod reads;
 mod retry;
 mod throttle;
-mod tier;
 mod transfer;
 mod waits;
 mod write_rate;
@@ -67,7 +67,6 @@ pub use crate::{
     layout::{Holds, RESTORE_MARK, Side, StoreFolder},
     meaning::Meaning,
     reads::{Reads, Standing},
-    tier::{Tier, TierRead},
     waits::{Spent, Wait, Waiting, Waits},
 };
 pub use bucket::Stat;
@@ -149,22 +148,6 @@ impl Store {
         })
     }
 
-    /// Reads then ask the `tier` before the bucket.
-    pub fn with_tier(self, tier: Arc<dyn Tier>) -> Self {
-        Self {
-            readers: self.readers.map(|it| it.with_tier(tier.clone()).into()),
-            ..self
-        }
-    }
-
-    /// Whether the object is best read by its first home.
-    pub fn is_in_tier(&self, object: &ObjectName) -> bool {
-        self.readers[0]
-            .tier
-            .as_ref()
-            .is_some_and(|it| it.holds(object))
-    }
-
     /// The objects under the prefix, for the catalog and other control objects. Requests are not
     /// counted, and are retried a few times unseen, so a conditional PUT can be refused because of
     /// its own first attempt.
@@ -212,9 +195,6 @@ impl Store {
 
     /// Drops all that is cached, and leaves none of it in the cache's files.
     pub async fn erase_cache(&self) -> std::io::Result<()> {
-        if let Some(tier) = self.readers[0].tier.clone() {
-            tokio::task::spawn_blocking(move || tier.forget_unlisted()).await?;
-        }
         match &self.cache {
             Some(cache) => cache.erase().await,
             None => Ok(()),

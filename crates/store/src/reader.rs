@@ -1,21 +1,20 @@
-//! Reads extents: from memory, from this node's copy in the tier, from the cache's disk,
-//! from a GET already under way, or from a new
-//! one. That asks the tier first, and the bucket too if the tier is late.
+//! Reads extents: from memory, from the cache's disk, from a GET already under way, or from a new one.
 //!
 //! A GET runs in a task of its own, which all its readers own together. It goes on while any of
 //! them waits, and stops when the last one leaves.
 
-use std::{collections::HashMap, ops::Range, pin::pin, sync::Arc};
+use std::sync::Arc;
 
+use ahash::AHashMap;
 use bytes::Bytes;
 use futures::{
-    FutureExt, TryFutureExt,
-    future::{self, BoxFuture, Shared, WeakShared, join_all, select, try_join, try_join_all},
+    FutureExt,
+    future::{BoxFuture, Shared, WeakShared, join_all, try_join, try_join_all},
 };
 use itertools::{Either, Itertools};
 use parking_lot::Mutex;
 use stratum_model::{Extent, ObjectName, checksum};
-use tokio::{runtime::Handle, time::timeout};
+use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -25,7 +24,6 @@ use crate::{
     join::join,
     reads::Reads,
     throttle::Rank,
-    tier::{Tier, TierRead},
     waits::Wait,
 };
 
@@ -35,38 +33,25 @@ const GET_LOAD_BYTES_MIN: u64 = 32 << 10;
 pub(crate) const SAME_REPLIES_FOR_DAMAGE: usize = 3;
 const WRONG_REPLIES_MAX: usize = 5;
 
-type Fetched = BoxFuture<'static, Result<Delivery>>;
-
-#[derive(Clone)]
-struct Delivery {
-    /// For each extent of one GET. One that is damaged does not fail a reader who wants only its neighbour.
-    outcomes: Arc<[Result<Bytes>]>,
-    is_from_tier: bool,
-}
+/// For each extent of one GET. One that is damaged does not fail a reader who wants only its neighbour.
+type Outcomes = Arc<[Result<Bytes>]>;
+type Fetched = BoxFuture<'static, Result<Outcomes>>;
+/// A GET, and the extents that a read takes from it: each one's place in the read, and in the GET.
+type Source = (Shared<Fetched>, Vec<(usize, usize)>);
 
 pub(crate) struct Reader {
     pub bucket: Arc<Bucket>,
-    pub tier: Option<Arc<dyn Tier>>,
     runtime: Option<Handle>,
     /// For each extent on its way: the GET that brings it, and its place among that GET's extents.
-    in_flight: Mutex<HashMap<Key, (WeakShared<Fetched>, usize)>>,
+    in_flight: Mutex<AHashMap<Key, (WeakShared<Fetched>, usize)>>,
 }
 
 impl Reader {
     pub fn new(bucket: Arc<Bucket>) -> Self {
         Self {
             bucket,
-            tier: None,
             runtime: Handle::try_current().ok(),
             in_flight: Mutex::default(),
-        }
-    }
-
-    pub fn with_tier(&self, tier: Arc<dyn Tier>) -> Self {
-        Self {
-            tier: Some(tier),
-            runtime: self.runtime.clone(),
-            ..Self::new(self.bucket.clone())
         }
     }
 
@@ -162,10 +147,6 @@ impl Read<'_> {
         if indices.is_empty() {
             return Ok(Vec::new());
         }
-        if let Some(found) = self.read_own_copy(&indices) {
-            count("tier", found.len());
-            return Ok(indices.into_iter().zip(found).collect());
-        }
         let Some(rank) = Rank::of(self.reads, self.load_of(&indices)) else {
             return self.fetch_now(indices).await;
         };
@@ -196,13 +177,6 @@ impl Read<'_> {
         self.reader.in_task(in_turn).await
     }
 
-    /// On the caller's thread, and so at its priority. The page cache has these, so ours need not.
-    fn read_own_copy(&self, indices: &[usize]) -> Option<Vec<Bytes>> {
-        let tier = self.reader.tier.as_ref()?;
-        let extents = Vec::from_iter(indices.iter().map(|&index| self.extents[index]));
-        (tier.read_at_once(self.object, &extents)).filter(|it| are_sound(self.key, &extents, it))
-    }
-
     async fn fetch_now(&self, indices: Vec<usize>) -> Result<Vec<(usize, Bytes)>> {
         // Another scan of the same rows may have brought some meanwhile.
         let (mut found, indices): (Vec<_>, Vec<_>) = indices.into_iter().partition_map(|index| {
@@ -211,23 +185,15 @@ impl Read<'_> {
                 .and_then(|cache| cache.in_memory(&self.key(index)));
             cached.map_or(Either::Right(index), |bytes| Either::Left((index, bytes)))
         });
-        let sources = self.join_or_start(&indices);
-        let arrivals = indices
-            .into_iter()
-            .zip(sources)
-            .map(|(index, (get, place))| async move {
-                let Delivery {
-                    outcomes,
-                    is_from_tier,
-                } = get.await?;
-                Ok::<_, StoreError>(((index, outcomes[place].clone()?), is_from_tier))
-            });
+        let arrivals = (self.join_or_start(&indices).into_iter()).map(|(get, places)| async move {
+            let outcomes = get.await?;
+            let take = |(index, place): (usize, usize)| Ok((index, outcomes[place].clone()?));
+            places.into_iter().map(take).collect::<Result<Vec<_>>>()
+        });
         let arrivals = try_join_all(arrivals);
         let arrived = self.reads.waits().time(Wait::Transfer, arrivals).await?;
-        let from_tier = arrived.iter().filter(|it| it.1).count();
-        count("tier", from_tier);
-        count("bucket", arrived.len() - from_tier);
-        found.extend(arrived.into_iter().map(|it| it.0));
+        count("bucket", indices.len());
+        found.extend(arrived.into_iter().flatten());
         Ok(found)
     }
 
@@ -243,47 +209,43 @@ impl Read<'_> {
             .sum()
     }
 
-    /// For each extent, a GET that brings it and its place there.
-    fn join_or_start(&self, indices: &[usize]) -> Vec<(Shared<Fetched>, usize)> {
-        let mut sources = HashMap::with_capacity(indices.len());
+    /// The GETs that bring these extents.
+    fn join_or_start(&self, indices: &[usize]) -> Vec<Source> {
+        // Dropping the last handle on a GET takes the lock, so these outlive it.
+        let (mut joined, mut new) = (Vec::new(), Vec::new());
+        let mut sources: Vec<Source> = Vec::new();
         let mut in_flight = self.reader.in_flight.lock();
-        let mut new = Vec::new();
         for &index in indices {
-            match in_flight
-                .get(&self.key(index))
-                .and_then(|(get, place)| Some((get.upgrade()?, *place)))
-            {
-                Some(source) => sources.extend([(self.extents[index], source)]),
-                None => new.push(self.extents[index]),
+            let under_way = in_flight.get(&self.key(index));
+            match under_way.and_then(|(get, place)| Some((get.upgrade()?, *place))) {
+                Some((get, place)) => joined.push((get, (index, place))),
+                None => new.push((self.extents[index], index)),
             }
         }
         new.sort_unstable();
-        new.dedup();
-        for (range, extents) in join(&new) {
-            let get = self.get(range, extents);
-            for (place, &extent) in extents.iter().enumerate() {
-                in_flight.insert(
-                    self.key.at(extent),
-                    (get.downgrade().expect("not polled yet"), place),
-                );
-                sources.insert(extent, (get.clone(), place));
+        let distinct = Vec::from_iter(new.iter().map(|it| it.0).dedup());
+        let mut askers = new.chunk_by(|a, b| a.0 == b.0);
+        for (_, extents) in join(&distinct) {
+            let (get, mut places) = (self.get(extents), Vec::new());
+            for (place, (&extent, askers)) in extents.iter().zip(&mut askers).enumerate() {
+                let handle = get.downgrade().expect("not polled yet");
+                in_flight.insert(self.key.at(extent), (handle, place));
+                places.extend(askers.iter().map(|it| (it.1, place)));
             }
+            sources.push((get, places));
         }
-        // Dropping the last handle on a GET takes this lock, so `sources` holds one of each until
-        // here.
         drop(in_flight);
-        indices
-            .iter()
-            .map(|&index| sources[&self.extents[index]].clone())
-            .collect()
+        for same in joined.chunk_by(|a, b| a.0.ptr_eq(&b.0)) {
+            sources.push((same[0].0.clone(), same.iter().map(|it| it.1).collect()));
+        }
+        sources
     }
 
-    fn get(&self, range: Range<u64>, extents: &[Extent]) -> Shared<Fetched> {
+    fn get(&self, extents: &[Extent]) -> Shared<Fetched> {
         let get = Get {
             reader: self.reader.clone(),
             object: self.object.clone(),
             key: self.key,
-            range,
             extents: extents.to_vec(),
             cache: (self.cache.filter(|it| it.admits(self.reads.appetite()))).cloned(),
             reads: self.reads.clone(),
@@ -295,122 +257,57 @@ impl Read<'_> {
     }
 }
 
-/// One range of an object, and the extents within it.
+/// Neighbouring extents of an object, in order.
 struct Get {
     reader: Arc<Reader>,
     object: ObjectName,
     key: ObjectKey,
-    range: Range<u64>,
     extents: Vec<Extent>,
     cache: Option<Cache>,
     reads: Reads,
 }
 
 impl Get {
-    async fn run(self) -> Result<Delivery> {
-        let waits = self.reads.waits();
-        // Boxed, since it is large and may not be needed.
-        let from_bucket = || {
-            let get = Box::pin(waits.time_round(Box::pin(self.ask_bucket())));
-            get.map_ok(|outcomes| Delivery {
-                outcomes,
-                is_from_tier: false,
-            })
-        };
-        let ask = |tier: &Arc<dyn Tier>| tier.read(&self.object, &self.extents, &self.reads);
-        let Some(TierRead { patience, bytes }) = self.reader.tier.as_ref().and_then(ask) else {
-            return from_bucket().await;
-        };
-        let _waiting = waits.begin(Wait::Tier);
-        let mut from_tier = pin!(async { self.accept_from_tier(bytes.await?) });
-        match timeout(patience, &mut from_tier).await {
-            Ok(Some(delivery)) => Ok(delivery),
-            Ok(None) => from_bucket().await,
-            Err(_) => {
-                metrics::counter!("stratum_tier_late_reads_total").increment(1);
-                match select(from_tier, from_bucket()).await {
-                    future::Either::Left((Some(delivery), _)) => Ok(delivery),
-                    future::Either::Left((None, from_bucket)) => from_bucket.await,
-                    future::Either::Right((delivery, _)) => delivery,
-                }
-            }
-        }
+    async fn run(self) -> Result<Outcomes> {
+        // Boxed, since it is large, and a future is copied on its way into a task.
+        let get = Box::pin(self.ask_bucket());
+        self.reads.waits().time_round(get).await
     }
 
-    fn accept_from_tier(&self, found: Vec<Bytes>) -> Option<Delivery> {
-        if !are_sound(self.key, &self.extents, &found) {
-            return None;
-        }
-        if let Some(cache) = &self.cache {
-            let keyed = self.extents.iter().map(|&it| self.key.at(it)).zip(&found);
-            keyed.for_each(|(key, bytes)| cache.insert_in_memory(key, bytes.clone()));
-        }
-        Some(Delivery {
-            outcomes: found.into_iter().map(Ok).collect(),
-            is_from_tier: true,
-        })
-    }
-
-    async fn ask_bucket(&self) -> Result<Arc<[Result<Bytes>]>> {
-        let mut outcomes = vec![Err(StoreError::Damaged(self.object.clone())); self.extents.len()];
-        let wanted: u64 = self.extents.iter().map(|it| u64::from(it.length)).sum();
-        let is_brief =
-            self.cache.is_none() && 3 * wanted >= 2 * (self.range.end - self.range.start);
+    async fn ask_bucket(&self) -> Result<Outcomes> {
+        let (bucket, object) = (&self.reader.bucket, &self.object);
+        let wanted = Vec::from_iter(self.extents.iter().map(|it| it.range()));
+        let mut sound = vec![None; wanted.len()];
         // Bytes that changed in the bucket are wrong in the same way every time. Bytes that changed
         // on the way are not.
         let mut wrong_replies = Vec::new();
-        while wrong_replies.len() < WRONG_REPLIES_MAX {
-            let joined = self
-                .reader
-                .bucket
-                .get_range(&self.object, self.range.clone(), &self.reads)
-                .await?;
-            for (outcome, &extent) in outcomes
-                .iter_mut()
-                .zip(&self.extents)
-                .filter(|(outcome, _)| outcome.is_err())
-            {
-                if let Some(bytes) = self.cut(&joined, extent, is_brief) {
-                    self.cache
-                        .iter()
-                        .for_each(|cache| cache.insert(self.key.at(extent), bytes.clone()));
-                    *outcome = Ok(bytes);
+        let error = loop {
+            let parts = bucket.get_ranges(object, &wanted, &self.reads).await?;
+            for ((sound, &extent), bytes) in sound.iter_mut().zip(&self.extents).zip(&parts) {
+                let key = self.key.at(extent);
+                if sound.is_none() && key.matches(bytes) {
+                    (self.cache.iter()).for_each(|cache| cache.insert(key, bytes.clone()));
+                    *sound = Some(bytes.clone());
                 }
             }
-            if outcomes.iter().all(Result::is_ok) {
-                return Ok(outcomes.into());
+            if sound.iter().all(Option::is_some) {
+                return Ok(sound.into_iter().flatten().map(Ok).collect());
             }
             metrics::counter!("stratum_store_checksum_mismatches_total").increment(1);
-            let reply = checksum(&joined);
-            if wrong_replies.ends_with(&[reply; SAME_REPLIES_FOR_DAMAGE - 1]) {
-                self.reader
-                    .bucket
-                    .losses
-                    .report(&StoreError::Damaged(self.object.clone()));
-                return Ok(outcomes.into());
+            wrong_replies.push(Vec::from_iter(parts.iter().map(|it| checksum(it))));
+            let last = wrong_replies.last_chunk::<SAME_REPLIES_FOR_DAMAGE>();
+            if last.is_some_and(|it| it.iter().all_equal()) {
+                let damaged = StoreError::Damaged(object.clone());
+                bucket.losses.report(&damaged);
+                break damaged;
             }
-            wrong_replies.push(reply);
-        }
-        let spoilt = format!(
-            "replies for {} keep being damaged on their way",
-            self.object
-        );
-        let outcome = |it: Result<Bytes>| it.map_err(|_| StoreError::Unavailable(spoilt.clone()));
-        Ok(outcomes.into_iter().map(outcome).collect())
-    }
-
-    /// A slice keeps the whole of `joined` alive without being charged for it. So unless it `is_brief`
-    /// and mostly wanted, this is a copy.
-    fn cut(&self, joined: &Bytes, extent: Extent, is_brief: bool) -> Option<Bytes> {
-        let start = (extent.offset - self.range.start) as usize;
-        let bytes = joined
-            .get(start..start + extent.length as usize)
-            .filter(|bytes| self.key.at(extent).matches(bytes))?;
-        Some(if is_brief || bytes.len() == joined.len() {
-            joined.slice_ref(bytes)
-        } else {
-            Bytes::copy_from_slice(bytes)
-        })
+            if wrong_replies.len() == WRONG_REPLIES_MAX {
+                let spoilt = format!("replies for {object} keep being damaged on their way");
+                break StoreError::Unavailable(spoilt);
+            }
+        };
+        let outcome = |it: Option<Bytes>| it.ok_or_else(|| error.clone());
+        Ok(sound.into_iter().map(outcome).collect())
     }
 }
 
@@ -423,11 +320,6 @@ impl Drop for Get {
             in_flight.remove(&self.key.at(extent));
         }
     }
-}
-
-fn are_sound(object: ObjectKey, extents: &[Extent], found: &[Bytes]) -> bool {
-    let mut pairs = extents.iter().zip(found);
-    found.len() == extents.len() && pairs.all(|(&extent, bytes)| object.at(extent).matches(bytes))
 }
 
 fn count(source: &'static str, extents: usize) {

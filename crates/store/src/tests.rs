@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use futures::{FutureExt, TryStreamExt};
+use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use rand::{RngCore, SeedableRng, rngs::SmallRng};
 use stratum_model::{MINUTE, Tenant, Version};
@@ -227,57 +227,6 @@ async fn only_the_first_read_of_an_outage_waits_and_one_bad_object_is_no_outage(
     assert_eq!(read(1).await, (true, 1));
     faults.inject([Fault::Error]);
     assert_eq!(read(1).await, (true, 2));
-}
-
-/// Gives these bytes after this long, whatever it is asked.
-struct FixedTier(Duration, Vec<Bytes>);
-
-impl Tier for FixedTier {
-    fn read_at_once(&self, _: &ObjectName, _: &[Extent]) -> Option<Vec<Bytes>> {
-        self.0.is_zero().then(|| self.1.clone())
-    }
-
-    fn read(&self, _: &ObjectName, _: &[Extent], _: &Reads) -> Option<TierRead> {
-        let bytes = self.1.clone();
-        Some(TierRead {
-            patience: Duration::from_millis(20),
-            bytes: tokio::time::sleep(self.0).map(|()| Some(bytes)).boxed(),
-        })
-    }
-
-    fn holds(&self, _: &ObjectName) -> bool {
-        true
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_tier_that_is_wrong_or_late_costs_only_time() {
-    let (faults, store, object) = faulty().await;
-    let (extents, right) = parts(&object, &[(10, 100), (200, 100)]);
-    let (_, wrong) = parts(&object, &[(10, 100), (201, 100)]);
-    // The tier's delay and bytes. The GETs, of 100 ms, and the whole wait.
-    let cases = [
-        (0, &right[..], 0, 0),
-        (0, &wrong, 1, 100),
-        (1, &right, 0, 1),
-        (50, &right, 1, 50),
-        (5000, &right, 1, 120),
-        (1, &wrong, 1, 101),
-        (50, &wrong, 1, 120),
-        (1, &right[..1], 1, 101),
-        (1, &[], 1, 101),
-    ];
-    for (delay, bytes, requests, millis) in cases {
-        let tier = FixedTier(Duration::from_millis(delay), bytes.to_vec());
-        let (store, reads) = (store.clone().with_tier(Arc::new(tier)), Reads::default());
-        faults.inject([SLOW]);
-        let began = tokio::time::Instant::now();
-        assert_eq!(store.read(&name(1), &extents, &reads).await.unwrap(), right);
-        assert_eq!(
-            (reads.requests(), began.elapsed().as_millis()),
-            (requests, millis)
-        );
-    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -30,8 +30,6 @@ waits! {
     NetworkQueue "network_queue",
     /// A GET is under way.
     Bucket "bucket",
-    /// A copy in the local tier is being read, on this node or another.
-    Tier "tier",
     /// The cache is reading its disk.
     Disk "disk",
     /// Another node has a task of its.
@@ -71,7 +69,7 @@ pub struct Spent {
     pub cpu: Duration,
     /// The most CPU time that one of them took without yielding.
     pub longest_poll: Duration,
-    /// The longest chain of GETs, each begun after the one before had ended.
+    /// The longest chain of GETs, each begun after the one before had ended. It goes on through peers.
     pub rounds: u64,
 }
 stratum_wire::message!(Spent { 1 times, 2 cpu, 3 longest_poll, 4 rounds });
@@ -104,11 +102,29 @@ impl Waits {
 
     /// As [`Self::time`], for a GET.
     pub(crate) async fn time_round<T>(self: &Arc<Self>, get: impl Future<Output = T>) -> T {
-        let round = self.0.lock().spent.rounds + 1;
-        let reply = self.time(Wait::Bucket, get).await;
-        let rounds = &mut self.0.lock().spent.rounds;
-        *rounds = round.max(*rounds);
-        reply
+        self.time_rounds(Wait::Bucket, get, |_| 1).await
+    }
+
+    /// As [`Self::time`], for a call to a peer. The `rounds` that its reply tells of follow those before the call.
+    pub async fn time_call<T>(
+        self: &Arc<Self>,
+        call: impl Future<Output = T>,
+        rounds: impl FnOnce(&T) -> u64,
+    ) -> T {
+        self.time_rounds(Wait::Peers, call, rounds).await
+    }
+
+    async fn time_rounds<T>(
+        self: &Arc<Self>,
+        wait: Wait,
+        work: impl Future<Output = T>,
+        rounds: impl FnOnce(&T) -> u64,
+    ) -> T {
+        let before = self.0.lock().spent.rounds;
+        let outcome = self.time(wait, work).await;
+        let longest = &mut self.0.lock().spent.rounds;
+        *longest = before.saturating_add(rounds(&outcome)).max(*longest);
+        outcome
     }
 
     /// One poll of one of its tasks has taken this much `cpu`.

@@ -20,7 +20,7 @@ use stratum_http::{
 use stratum_ingest::Ingester;
 use stratum_inputs::{otlp, syslog::Syslog};
 use stratum_memory::Governor;
-use stratum_query::{NodeEngine, TierConfig};
+use stratum_query::NodeEngine;
 use stratum_query_http::Queries;
 use stratum_store::{CacheConfig, Store, StoreError, folder_owner::close_to_others};
 use tokio::{
@@ -55,13 +55,8 @@ const LAST_ANSWERS_TIME_MAX: Duration = Duration::from_secs(5);
 /// A slow read from the bucket stays under it, and a query that meets a paused node is late by no
 /// more.
 const PEER_TIMEOUT: Duration = Duration::from_millis(750);
-/// The tier leaves the cache of ranges at least this much disk, since that could not use less.
-const CACHE_DISK_BYTES_MIN: u64 = 64 << 20;
-const TIER_BYTES_MIN: u64 = 16 << 20;
 /// Of `--memory`. An alert that fires takes about 2 kB, and a group that is watched half of that.
 const ALERT_STATES_DIVISOR: u64 = 16;
-/// Of `--memory`. Each takes a kilobyte or two on its home, and a fifth of that on every other node.
-const BYTES_PER_TIER_OBJECT: u64 = 256 << 10;
 /// For a machine that does not tell its size.
 const MEMORY_BYTES_FALLBACK: u64 = 4 << 30;
 
@@ -471,26 +466,6 @@ impl Server {
         }
     }
 
-    /// Of the cache's disk, two thirds hold new objects whole. A folder is as near as a copy would be.
-    fn tier_config(&self, store: &Store, shares: Shares) -> Option<TierConfig> {
-        let disk = self.flags.cache_size.as_u64().saturating_sub(shares.cache);
-        let bytes = disk.saturating_sub(CACHE_DISK_BYTES_MIN.max(disk / 3));
-        let Background {
-            transfers,
-            large_transfers,
-            ..
-        } = &self.background;
-        (bytes >= TIER_BYTES_MIN && store.folder().is_none()).then(|| TierConfig {
-            dir: self.scratch_dir.clone(),
-            bytes,
-            objects_max: (machine::open_files_max() / 8)
-                .min(self.memory_bytes / BYTES_PER_TIER_OBJECT),
-            buffer_bytes: (self.memory_bytes / 128).min(256 << 20) as u32,
-            transfers: transfers.clone(),
-            warming: large_transfers.as_ref().unwrap_or(transfers).clone(),
-        })
-    }
-
     async fn engine(
         &self,
         catalog: &Catalog,
@@ -501,12 +476,9 @@ impl Server {
         // Partial results are small and save far more than their bytes, but a quarter is enough for
         // them.
         let results = self.flags.cache_size.as_u64().min(shares.cache) / 4;
-        let tier = self.tier_config(store, shares);
         let cache = CacheConfig {
             dir: dir.clone(),
-            bytes: self.flags.cache_size.as_u64()
-                - results
-                - tier.as_ref().map_or(0, |it| it.bytes),
+            bytes: self.flags.cache_size.as_u64() - results,
             memory_bytes_max: shares.cache - results,
         };
         // The cache reads its disk on the runtime that opened it, which starts a thread for each
@@ -542,7 +514,11 @@ impl Server {
                 0
             },
             window_above_rows: self.flags.window_above,
-            tier,
+            // A folder is as near as they would be.
+            kept_footer_bytes: match store.is_remote() {
+                true => shares.kept_footers.min(self.flags.cache_size.as_u64()) as usize,
+                false => 0,
+            },
             spill_dir: dir,
             fan_out_above_bytes: self.flags.fan_out_above.as_u64() as usize,
             peer_timeout: PEER_TIMEOUT,

@@ -48,6 +48,8 @@ pub struct Shares {
     pub read_ahead: u64,
     pub decoded_ahead: u64,
     pub footers: u64,
+    /// For the last day's footers, as they are stored.
+    pub kept_footers: u64,
     pub cache: u64,
     /// For the newest files, while they are being queried.
     pub window: u64,
@@ -97,8 +99,9 @@ impl Shares {
             read_ahead: of_spare(3),
             decoded_ahead: of_spare(2),
             footers: of_spare(2),
-            cache: of_spare(5),
-            window: of_spare(13),
+            kept_footers: of_spare(2),
+            cache: of_spare(4),
+            window: of_spare(12),
             compact,
             compact_peak: (compact + rest).min(of_roles + rest / 3),
             ids,
@@ -126,6 +129,7 @@ mod tests {
                     read_ahead,
                     decoded_ahead,
                     footers,
+                    kept_footers,
                     cache,
                     window,
                     compact,
@@ -135,7 +139,8 @@ mod tests {
                 } = Shares::of(memory_bytes, &roles);
                 let ids = ids * u64::from(NodeRole::Catalog.is_among(&roles));
                 let work = ingest + query_pool + replies + compact + ids;
-                let sum = work + read_ahead + decoded_ahead + footers + cache + window;
+                let sum =
+                    work + read_ahead + decoded_ahead + footers + kept_footers + cache + window;
                 assert!(
                     sum < memory_bytes / 4 * 3,
                     "{sum} of {memory_bytes} for {roles:?}"
@@ -158,13 +163,13 @@ mod tests {
             ];
             assert_eq!(shares.map(|bytes| bytes >> 20), mebibytes);
         };
-        check(&[NodeRole::All], [1440, 630, 240, 249, 648, 1440]);
+        check(&[NodeRole::All], [1440, 630, 240, 199, 598, 1440]);
         check(&[NodeRole::Ingest], [5283, 0, 0, 0, 0, 0]);
         check(
             &[NodeRole::Ingest, NodeRole::Catalog],
             [4998, 0, 0, 0, 0, 0],
         );
-        check(&[NodeRole::Query], [0, 1386, 528, 819, 2131, 0]);
+        check(&[NodeRole::Query], [0, 1386, 528, 655, 1967, 0]);
         check(&[NodeRole::Catalog], [0; 6]);
     }
 }

@@ -1,7 +1,7 @@
 # KN19: A lost file is not put back from its sound local copy
 
 - **State:** fixed
-- **Test:** `tier`'s `tests::a_data_file_that_is_lost_or_damaged_is_put_back_though_nobody_reads_it`
+- **Test:** none any more. The tier was [removed](../../homes.md), so there is no copy that could hide a loss, or mend one
 
 ## How it showed
 A known limit, which independent testing reproduced. The bucket lost a data file, queries went on from the local tier, and after a restart its rows were gone.

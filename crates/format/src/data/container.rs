@@ -27,7 +27,7 @@ use parquet::{
 };
 use stratum_model::Extent;
 
-use super::{chunk_writer::EncodedChunk, footer::Chunk, layout::Leaf, schema::Schema};
+use super::{chunk_list::Chunk, chunk_writer::EncodedChunk, layout::Leaf, schema::Schema};
 use crate::{Fixed, error::Damage};
 
 /// Parquet's footer says under this key where ours is, for a reader that has no catalog.

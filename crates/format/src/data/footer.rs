@@ -14,6 +14,7 @@ use stratum_model::{
 use stratum_wire::{enumeration, message};
 
 use super::{
+    chunk_list::{Chunk, ChunkList},
     key_counts::KeyCount,
     layout::{Layout, Leaf},
 };
@@ -96,8 +97,7 @@ pub struct Group {
     /// In the order of the rows.
     pub(super) segments: Vec<StoredSegment>,
     pub(super) filter: Option<Extent>,
-    /// In the order of the leaves. One in which no row has a value has none, which saves the read.
-    pub(super) chunks: Vec<Chunk>,
+    pub(super) chunks: ChunkList,
     /// Of all its chunks, if a merge may [copy](super::copy) it. Otherwise 0.
     pub(super) fingerprint: u64,
 }
@@ -123,29 +123,18 @@ pub struct Segment<'a> {
     pub times: TimeRange,
 }
 
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Chunk {
-    pub leaf: Leaf,
-    pub extent: Extent,
-    pub has_dictionary: bool,
-}
-
 impl Group {
     /// A look-up fetches and decodes whole row groups, so they are small; but each has dictionaries
     /// and a footer entry of its own, so not smaller. journal/file-layout.md has the numbers.
     pub const ROWS_MAX: usize = 16_384;
 
     pub(super) fn chunk(&self, leaf: Option<Leaf>) -> Option<Chunk> {
-        let found = self.chunks.binary_search_by_key(&leaf?, |chunk| chunk.leaf);
-        Some(self.chunks[found.ok()?])
+        self.chunks.get(leaf?)
     }
 
     /// All its chunks, and its filter.
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
-        self.chunks
-            .iter()
-            .map(|chunk| chunk.extent)
-            .chain(self.filter)
+        self.chunks.extents().chain(self.filter)
     }
 }
 
@@ -157,18 +146,33 @@ pub(super) fn slice_length(times: TimeRange) -> u64 {
 impl Footer {
     /// `bytes` are those at `entry.footer`.
     pub fn decode(entry: &Entry, bytes: &[u8]) -> Result<Self, FormatError> {
-        let mut footer = Self::new(entry, sealed::open(entry, bytes)?)?;
-        footer.contents.columns = Names::default();
-        footer.contents.resource_keys.counts = Vec::new();
-        footer.contents.attribute_keys.counts = Vec::new();
+        Ok(Self::checked(entry, bytes)?.for_reading())
+    }
+
+    /// The same, but where a row group's chunks are is decoded and checked only when that is asked.
+    pub fn decode_lazily(entry: &Entry, bytes: &[u8]) -> Result<Self, FormatError> {
+        Ok(Self::new(entry, sealed::open(entry, bytes)?)?.for_reading())
+    }
+
+    fn checked(entry: &Entry, bytes: &[u8]) -> Result<Self, FormatError> {
+        let footer = Self::new(entry, sealed::open(entry, bytes)?)?;
+        (footer.contents.check_chunks(entry)).map_err(|damage| damage.of(&entry.object))?;
         Ok(footer)
+    }
+
+    fn for_reading(mut self) -> Self {
+        self.contents.columns = Names::default();
+        self.contents.resource_keys.counts = Vec::new();
+        self.contents.attribute_keys.counts = Vec::new();
+        self
     }
 
     /// Refuses a file with values in a column that a later release added: a merge would lose them.
     pub(super) fn decode_for_merging(entry: &Entry, bytes: &[u8]) -> Result<Self, FormatError> {
-        let footer = Self::new(entry, sealed::open(entry, bytes)?)?;
+        let footer = Self::checked(entry, bytes)?;
         let known: AHashSet<_> = footer.layout.leaves().collect();
-        let mut chunks = footer.groups().iter().flat_map(|group| &group.chunks);
+        let lists = footer.groups().iter().filter_map(|it| it.chunks.all());
+        let mut chunks = lists.flatten();
         match chunks.find(|chunk| !known.contains(&chunk.leaf)) {
             Some(unknown) => Err(FormatError::TooNew {
                 object: entry.object.clone(),
@@ -211,7 +215,7 @@ impl Footer {
 
     pub fn memory_bytes(&self) -> usize {
         let group_bytes =
-            |group: &Group| 192 + size_of_val(&group.chunks[..]) + size_of_val(&group.segments[..]);
+            |group: &Group| 192 + group.chunks.memory_bytes() + size_of_val(&group.segments[..]);
         let key_bytes = |map| {
             64 * self.layout.map(map).shredded.len()
                 + size_of_val(&self.contents.keys(map).in_residuals[..])
@@ -452,6 +456,18 @@ impl Contents {
         })
     }
 
+    fn check_chunks(&self, entry: &Entry) -> Result<(), Damage> {
+        let is_known = |chunk: &Chunk| usize::from(chunk.leaf) < self.columns.len();
+        for group in &self.groups {
+            Damage::check(
+                (group.chunks.all()).is_some_and(|all| all.iter().all(is_known)),
+                "a row group has the wrong columns",
+            )?;
+            Damage::check(entry.holds(group.extents()), "a chunk lies beyond its end")?;
+        }
+        Ok(())
+    }
+
     /// Everything that readers later index by without looking.
     fn check(&self, entry: &Entry) -> Result<(), Damage> {
         Damage::check(self.signal == entry.signal, "it holds the other signal")?;
@@ -470,14 +486,9 @@ impl Contents {
                 "a row group's size is absurd",
             )?;
             Damage::check(
-                group.chunks.is_sorted_by(|a, b| a.leaf < b.leaf)
-                    && group
-                        .chunks
-                        .iter()
-                        .all(|chunk| usize::from(chunk.leaf) < self.columns.len()),
-                "a row group has the wrong columns",
+                entry.holds(group.filter.into_iter()),
+                "a filter lies beyond its end",
             )?;
-            Damage::check(entry.holds(group.extents()), "a chunk lies beyond its end")?;
             let is_tiled = group
                 .segments
                 .is_sorted_by(|a, b| a.end < b.end && a.service <= b.service)

@@ -3,12 +3,13 @@
 //! A file has thousands of segments and chunks. As a list for each field they compress better, and
 //! decode several times faster, than as a message each.
 
+use bytes::Bytes;
 use stratum_model::{Extent, TimeRanges};
 use stratum_wire::{Error, convert, message};
 
 use super::{
-    footer::{Chunk, Group, StoredSegment},
-    layout::Leaf,
+    chunk_list::ChunkList,
+    footer::{Group, StoredSegment},
 };
 use crate::Severities;
 
@@ -22,11 +23,12 @@ struct StoredGroup {
     segment_rows: Vec<u32>,
     severities: Vec<Severities>,
     segment_times: Vec<u16>,
-    leaves: Vec<Leaf>,
-    offsets: Vec<u64>,
-    lengths: Vec<u32>,
-    checksums: Vec<u32>,
-    have_dictionaries: Vec<bool>,
+    /// This and the next four are lists of numbers too, which [`ChunkList`] decodes.
+    leaves: Bytes,
+    offsets: Bytes,
+    lengths: Bytes,
+    checksums: Bytes,
+    have_dictionaries: Bytes,
     fingerprint: u64,
 }
 message!(StoredGroup {
@@ -49,7 +51,8 @@ convert!(Group as StoredGroup, StoredGroup::of, StoredGroup::restore);
 
 impl StoredGroup {
     fn of(group: &Group) -> Self {
-        let (segments, chunks) = (|| group.segments.iter(), || group.chunks.iter());
+        let segments = || group.segments.iter();
+        let [leaves, offsets, lengths, checksums, have_dictionaries] = group.chunks.store();
         Self {
             rows: group.rows,
             times: group.times.clone(),
@@ -60,28 +63,22 @@ impl StoredGroup {
             segment_rows: steps(segments().map(|it| it.end)),
             severities: segments().map(|it| it.severities).collect(),
             segment_times: segments().map(|it| u16::from_le_bytes(it.times)).collect(),
-            leaves: chunks().map(|it| it.leaf).collect(),
-            offsets: chunks().map(|it| it.extent.offset).collect(),
-            lengths: chunks().map(|it| it.extent.length).collect(),
-            checksums: chunks().map(|it| it.extent.checksum).collect(),
-            have_dictionaries: chunks().map(|it| it.has_dictionary).collect(),
+            leaves,
+            offsets,
+            lengths,
+            checksums,
+            have_dictionaries,
         }
     }
 
     fn restore(self) -> Result<Group, Error> {
-        let (segments, chunks) = (self.service_steps.len(), self.leaves.len());
+        let segments = self.service_steps.len();
         let of_segments = [
             self.segment_rows.len(),
             self.severities.len(),
             self.segment_times.len(),
         ];
-        let of_chunks = [
-            self.offsets.len(),
-            self.lengths.len(),
-            self.checksums.len(),
-            self.have_dictionaries.len(),
-        ];
-        if of_segments != [segments; 3] || of_chunks != [chunks; 4] {
+        if of_segments != [segments; 3] {
             return Err(Error::Malformed("a row group's lists differ in length"));
         }
         let (mut service, mut end) = (0u32, 0u32);
@@ -95,22 +92,19 @@ impl StoredGroup {
                 times: self.segment_times[at].to_le_bytes(),
             }
         };
-        let chunk = |at: usize| Chunk {
-            leaf: self.leaves[at],
-            extent: Extent {
-                offset: self.offsets[at],
-                length: self.lengths[at],
-                checksum: self.checksums[at],
-            },
-            has_dictionary: self.have_dictionaries[at],
-        };
         Ok(Group {
             rows: self.rows,
             durations: self.durations.map(|(min, max)| min..=max),
             segments: (0..segments).map(segment).collect(),
             filter: self.filter,
             fingerprint: self.fingerprint,
-            chunks: (0..chunks).map(chunk).collect(),
+            chunks: ChunkList::restore([
+                self.leaves,
+                self.offsets,
+                self.lengths,
+                self.checksums,
+                self.have_dictionaries,
+            ]),
             times: self.times,
         })
     }

@@ -139,8 +139,10 @@ fn with_extent_replaced(entry: &Entry, footer: &[u8], old: Extent, new: Extent) 
         Kind::Data => {
             let mut contents: super::footer::Contents = sealed::open(entry, footer).unwrap();
             let group = &mut contents.groups[0];
-            let chunks = group.chunks.iter_mut().map(|chunk| &mut chunk.extent);
-            chunks.chain(&mut group.filter).for_each(replace);
+            let mut chunks = group.chunks.all().unwrap().to_vec();
+            let extents = chunks.iter_mut().map(|chunk| &mut chunk.extent);
+            extents.chain(&mut group.filter).for_each(replace);
+            group.chunks = super::chunk_list::ChunkList::of(chunks);
             sealed::seal(Kind::Data, &contents)
         }
         Kind::Index => {

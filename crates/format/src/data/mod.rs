@@ -7,6 +7,7 @@
 //! column chunk.
 
 mod chunk;
+mod chunk_list;
 mod chunk_writer;
 mod container;
 mod copy;

@@ -16,8 +16,9 @@ use stratum_model::{Extent, Signal, Span, StoredSpan};
 
 use super::{
     chunk::{Content, Decoder, plain_bytes},
+    chunk_list::Chunk,
     few_texts::FewTexts,
-    footer::{Chunk, Footer, Group},
+    footer::{Footer, Group},
     layout::{Layout, Leaf},
     times,
     variant_reader::KeyLists,

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use stratum_model::{Kind, MINUTE, Signal, TimeRanges, checksum};
 
 use super::{
+    chunk_list::ChunkList,
     chunk_writer::{EncodedChunk, Paging},
     container::Container,
     copy::{self, CopiedGroup},
@@ -379,7 +380,7 @@ impl FileWriter {
             for stripe in stripes(self.schema.layout.signal, groups) {
                 let placed = file.write_stripe(encoded.by_ref().take(stripe.len()).collect())?;
                 for (group, chunks) in stripe.iter_mut().zip(placed) {
-                    group.chunks = chunks;
+                    group.chunks = ChunkList::of(chunks);
                 }
             }
             for (group, bloom) in groups.iter_mut().zip(&mut blooms) {
@@ -469,7 +470,7 @@ fn describe(group: &GroupBuilder, mut segments: Vec<StoredSegment>) -> Group {
         durations,
         segments,
         filter: None,
-        chunks: Vec::new(),
+        chunks: ChunkList::of(Vec::new()),
         fingerprint: 0,
     }
 }

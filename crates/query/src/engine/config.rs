@@ -50,8 +50,8 @@ pub struct Config {
     pub window_bytes: usize,
     /// A scan uses the window if its newest files have this many rows.
     pub window_above_rows: u64,
-    /// `None` if this node keeps no copies of new objects, and asks for none.
-    pub tier: Option<stratum_tier::Config>,
+    /// For the stored footers of this node's share of the last day's data files, beside `memory`. 0 keeps none.
+    pub kept_footer_bytes: usize,
     pub spill_dir: PathBuf,
     /// A scan shares with its peers only what it has to read beyond this.
     pub fan_out_above_bytes: usize,

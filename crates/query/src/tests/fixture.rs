@@ -89,7 +89,7 @@ pub fn config() -> Config {
         cache_bytes: 64 << 20,
         window_bytes: 0,
         window_above_rows: 0,
-        tier: None,
+        kept_footer_bytes: 0,
         spill_dir,
         fan_out_above_bytes: 16 << 20,
         peer_timeout,

@@ -1,38 +1,18 @@
-//! The local tier, and what queries do without the bucket.
+//! The homes of files, and what queries do without the bucket.
 
 use stratum_lab::s3::{Faults, Outage};
 
 use crate::{
-    bed::{Bed, eventually, metric, node},
+    bed::{Bed, eventually, node},
     records::{now, numbered},
 };
 
 const FILES: u64 = 30;
 
-/// Writes files, and asks node 1 about them once they are copied, until that takes no GET. A busy
-/// machine can make a home late, and the bucket is then asked too.
-async fn until_served_by_tier(bed: &Bed) {
-    let fills = async || metric(bed, r#"stratum_tier_fills_total{outcome="filled"}"#).await;
-    let write_and_ask = async || {
-        let (before, time) = (fills().await, now());
-        bed.store(&numbered(time, 0..100)).await;
-        eventually("a copy is made", fills, |after| *after > before).await;
-        let sql = format!(
-            "SELECT count(DISTINCT body) FROM logs WHERE time >= to_timestamp_nanos({time})"
-        );
-        let answer = bed.client(1).sql(&sql).await.unwrap();
-        assert_eq!(answer.number(), Some(100));
-        answer.stats.requests
-    };
-    eventually("a query needs no GET", write_and_ask, |gets| *gets == 0).await;
-}
-
 #[tokio::test(flavor = "multi_thread")]
-async fn new_files_are_read_from_their_homes_and_from_the_bucket_when_those_fail() {
+async fn new_files_are_read_when_their_homes_fail() {
     let home = || node("query").flag("cache-size", "1GiB");
     let mut bed = Bed::start([node("ingest,catalog"), home(), home(), home()]).await;
-    until_served_by_tier(&bed).await;
-
     let write = async |bed: &Bed, round: u64| {
         for file in round * FILES..(round + 1) * FILES {
             bed.store(&numbered(now(), file * 100..(file + 1) * 100))
