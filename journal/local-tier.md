@@ -1,5 +1,7 @@
 # A local tier, filled as objects are written
 
+The tier has since been [removed](homes.md). Release 0.3 has its code.
+
 **The problem.** An incident's queries read the newest objects, and merges replace those every few seconds. A cache that is filled on demand is cold for each of them, on each node.
 On the main benchmark only 35% of ranges came from caches, and a count of one term made 59 GETs for 12 MB. To hide one round, every node opened every new file, which would be 75,000 GETs a second for 30 nodes behind 500 ingesters (computed).
 
