@@ -1,4 +1,4 @@
-//! Indexes, rollups and summaries of data files that stay as they are. No I/O.
+//! Indexes, rollups, summaries and timelines of data files that stay as they are. No I/O.
 //!
 //! The swap that adds them also describes the files anew, so it fails if another job has read the
 //! same files first. That is what keeps a row from being counted twice.
@@ -38,7 +38,9 @@ pub(crate) fn derive(
 /// The entries of those inputs that outlive a job that rewrites nothing.
 pub(crate) fn described_anew(job: &Job) -> impl Iterator<Item = Entry> {
     let inputs = job.inputs.iter();
-    let kept = inputs.filter(|input| input.rederiving != Some(Rederiving::Outgoing));
+    let kept = inputs.filter(|it| {
+        it.rederiving != Some(Rederiving::Outgoing) && it.object.kind != Kind::Timeline
+    });
     kept.map(|input| Entry {
         summarized: input.summarized || job.step == Step::Summarize,
         rederiving: None,

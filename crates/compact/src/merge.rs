@@ -8,7 +8,7 @@ use stratum_format::{
     rows_by_service, sample_times,
 };
 use stratum_model::{Class, ClassId, Entry, Kind, Nanos, ObjectName, Rederiving, token};
-use stratum_summary::merge_summaries;
+use stratum_summary::{merge_summaries, timeline::merge_timelines};
 
 use crate::{
     error::JobError,
@@ -70,6 +70,7 @@ pub(crate) fn merge(
         Kind::Index => merge_indexes(inputs, should_cut(job, limits))?,
         Kind::Rollup => merge_rollups(inputs, should_cut(job, limits))?,
         Kind::Summary => merge_summaries(inputs, should_cut(job, limits))?,
+        Kind::Timeline => merge_timelines(inputs)?,
         Kind::Tombstones => unreachable!("they are of no day, so no plan sees them"),
         Kind::Data => return merge_data(job, inputs, keep_since, classes, limits, group_bytes_max),
     };

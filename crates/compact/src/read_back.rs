@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use stratum_format::{FormatError, IndexFooter, RollupFooter, check_file};
 use stratum_model::{Entry, Kind};
-use stratum_summary::SummaryFooter;
+use stratum_summary::{SummaryFooter, timeline::TimelineFooter};
 
 /// Verifies and decodes all that Stratum reads of a `whole` object. Parquet's own footer, which is
 /// there for other readers, has no checksum, and need only lead to ours.
@@ -14,5 +14,6 @@ pub fn check_object(entry: &Entry, whole: &Bytes) -> Result<(), FormatError> {
         Kind::Index => IndexFooter::check(entry, whole),
         Kind::Rollup => RollupFooter::check(entry, whole),
         Kind::Summary => SummaryFooter::check(entry, whole),
+        Kind::Timeline => TimelineFooter::check(entry, whole),
     }
 }

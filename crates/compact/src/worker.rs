@@ -12,7 +12,7 @@ use std::sync::{
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use stratum_catalog::{Catalog, CatalogError, SwapOutcome};
+use stratum_catalog::{Catalog, CatalogError, Level, SwapOutcome};
 use stratum_format::FormatError;
 use stratum_memory::job::{Account, Pool};
 use stratum_model::{DAY, Entry, Kind, Nanos, ObjectName, Setback, TimeRange};
@@ -28,7 +28,7 @@ use crate::{
     derive::{derive, described_anew},
     error::JobError,
     merge::{Output, check_rows, merge},
-    policy::{Job, Limits, Setbacks, Step},
+    policy::{Job, Limits, Setbacks, Step, wants_timeline},
     threads::{Priority, side_by_side},
 };
 
@@ -196,6 +196,7 @@ impl Worker {
             Step::Summarize | Step::Rederive => Some(self.rows_per_second(job).await?),
             _ => None,
         };
+        let with_timeline = self.writes_timeline(job).await?;
         // Classes that are out of date only cost a rewrite later.
         let (snapshot, first) = (self.catalog.local_snapshot(), &job.inputs[0]);
         let classes = snapshot.map_or_else(Vec::new, |it| {
@@ -220,6 +221,7 @@ impl Worker {
                     let options = SummaryOptions {
                         keep_since,
                         rows_per_second,
+                        with_timeline,
                         memory_bytes: job.summary_memory_bytes(),
                         threads,
                         run: &|tasks| side_by_side(tasks, &account, &helping),
@@ -272,6 +274,17 @@ impl Worker {
         let day = TimeRange::window(first.times.hull().min, DAY);
         let files = snapshot.entries(&first.object.tenant, first.signal, Kind::Data, day);
         Ok(crate::policy::rows_per_second(files))
+    }
+
+    /// Only the first summary of a row comes with a timeline, so that no two timelines have it.
+    async fn writes_timeline(&self, job: &Job) -> Result<bool, CatalogError> {
+        if job.step != Step::Summarize || self.catalog.level() < Level::TIMELINES {
+            return Ok(false);
+        }
+        let (first, snapshot) = (&job.inputs[0], self.catalog.recent_snapshot().await?);
+        let entries =
+            |kind, times| snapshot.entries(&first.object.tenant, first.signal, kind, times);
+        Ok(wants_timeline(job, self.catalog.clock()?.now, entries))
     }
 
     /// Whether a job could still be planned with it.

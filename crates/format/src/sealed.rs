@@ -21,7 +21,7 @@ fn version_of(kind: Kind) -> u8 {
         Kind::Index => 3,
         Kind::Rollup => 3,
         Kind::Summary => 2,
-        Kind::Tombstones => 1,
+        Kind::Timeline | Kind::Tombstones => 1,
     }
 }
 

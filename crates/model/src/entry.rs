@@ -48,7 +48,7 @@ pub struct Entry {
     pub rederiving: Option<Rederiving>,
     /// Whether compactors have failed on it.
     pub setback: Option<Setback>,
-    /// For an index or a summary: the oldest [`token::VERSION`] that any of it was made with.
+    /// For an index, a summary or a timeline: the oldest [`token::VERSION`] that any of it was made with.
     pub token_version: u32,
     /// Where the object's table of contents is.
     pub footer: Extent,
@@ -141,7 +141,7 @@ impl Entry {
         }
     }
 
-    /// Whether an index or a summary has tokens as this release cuts them.
+    /// Whether a derived object has tokens as this release cuts them.
     pub fn has_current_tokens(&self) -> bool {
         self.token_version == token::VERSION
     }
@@ -203,7 +203,7 @@ message!(Derivatives { 1 index, 2 rollup, 3 summary });
 impl Derivatives {
     pub fn includes(self, kind: Kind) -> bool {
         match kind {
-            Kind::Data | Kind::Tombstones => false,
+            Kind::Data | Kind::Timeline | Kind::Tombstones => false,
             Kind::Index => self.index.is_some(),
             Kind::Rollup => self.rollup,
             Kind::Summary => self.summary,

@@ -6,27 +6,36 @@ use stratum_wire::{enumeration, message};
 
 use crate::{Tenant, Version};
 
-/// What an object holds. Indexes, rollups and summaries are derived from the data.
+/// What an object holds. Indexes, rollups, summaries and timelines are derived from the data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Kind {
     Data,
     Index,
     Rollup,
     Summary,
+    /// Has some of the summarized rows, each once. It can be dropped at any time, and is never derived again.
+    Timeline,
     /// Stand for the rows of one purge.
     Tombstones,
 }
-enumeration!(Kind { 0 Data, 1 Index, 2 Rollup, 3 Summary, 7 Tombstones });
+enumeration!(Kind { 0 Data, 1 Index, 2 Rollup, 3 Summary, 7 Tombstones, 8 Timeline });
 
 impl Kind {
     /// All that queries read.
-    pub const ALL: [Kind; 4] = [Kind::Data, Kind::Index, Kind::Rollup, Kind::Summary];
-    /// All that the catalog lists.
-    pub const LISTED: [Kind; 5] = [
+    pub const ALL: [Kind; 5] = [
         Kind::Data,
         Kind::Index,
         Kind::Rollup,
         Kind::Summary,
+        Kind::Timeline,
+    ];
+    /// All that the catalog lists.
+    pub const LISTED: [Kind; 6] = [
+        Kind::Data,
+        Kind::Index,
+        Kind::Rollup,
+        Kind::Summary,
+        Kind::Timeline,
         Kind::Tombstones,
     ];
 
@@ -37,6 +46,7 @@ impl Kind {
             Kind::Index => "index",
             Kind::Rollup => "rollup",
             Kind::Summary => "summary",
+            Kind::Timeline => "timeline",
             Kind::Tombstones => "tombstones",
         }
     }

@@ -1,4 +1,4 @@
-//! The one place that decides where an answer comes from: rollups, summaries or rows.
+//! The one place that decides where an answer comes from: rollups, summaries, timelines or rows.
 //!
 //! Rollups are the smallest, and answer if they can:
 //!
@@ -10,14 +10,19 @@
 //! Otherwise summaries may, likewise ([`crate::summaries`]). They also take a chart of thousands of
 //! services, since their periods are longer and they do not count by operation.
 //!
-//! Invariant: each row is counted once. Either answers for the rows that it has within its tiles,
-//! and rows are read for all else: the edges, and the files that it does not have. [`assert_tiled`] holds
+//! Timelines take the summarized rows of the edges beside the tiles, or of a short range that has none.
+//!
+//! Invariant: each row is counted once. Each source answers for the rows that it has within its times,
+//! and rows are read for all else: other edges, and the files that it does not have. [`assert_tiled`] holds
 //! that for times, and [`crate::summaries::PeriodAccounts`] for the services within a tile.
 
 use stratum_format::{Column, Counts, Fixed, Grain, Severities};
 use stratum_model::{Entry, TimeRange};
 
-use crate::{Measure, Output, Scalar, ScanRequest, summaries::SummaryPlan};
+use crate::{
+    Measure, Output, Scalar, ScanRequest,
+    summaries::{SummaryPlan, TimelinePlan},
+};
 
 /// This many cells are less to read than one more request.
 const THIN_CELLS_MAX: f64 = 50_000.0;
@@ -34,6 +39,8 @@ pub struct Sources {
     pub rollups: Option<RollupPlan>,
     /// `None` if rollups answer, or summaries cannot.
     pub summaries: Option<SummaryPlan>,
+    /// One for each edge whose summarized rows they answer for.
+    pub timelines: Vec<TimelinePlan>,
     /// The rows that must be read.
     pub rows: Share,
 }
@@ -57,7 +64,9 @@ pub enum Share {
     All,
     /// All but the rows that it counts in these times.
     Besides(Counter, TimeRange),
-    /// Exactly those, for when it cannot answer after all.
+    /// All but the covered rows in the first times, and the summarized rows in the second, which hold those.
+    BesidesBoth(TimeRange, TimeRange),
+    /// Exactly those that it counts, for when it cannot answer after all.
     Instead(Counter, TimeRange),
 }
 
@@ -80,11 +89,12 @@ impl Counter {
 
 impl Sources {
     /// Only rows with one of `severities` pass the predicate. `cells_in` guesses how many cells, of
-    /// all grains, the rollups have in a range.
+    /// all grains, the rollups have in a range, and `has_timelines` tells whether any are worth reading there.
     pub fn choose(
         request: &ScanRequest,
         severities: Severities,
         cells_in: impl Fn(TimeRange) -> f64,
+        has_timelines: impl Fn(TimeRange) -> bool,
     ) -> Self {
         let rollups = RollupPlan::new(request, severities, &cells_in);
         let summaries = match rollups {
@@ -99,10 +109,18 @@ impl Sources {
             (_, Some(plan)) => Share::Besides(Counter::Summaries, plan.counted),
             _ => Share::All,
         };
+        let edges = request.times.without(rows.counted_of_summarized());
+        let edges = edges
+            .into_iter()
+            .filter(|&it| TimelinePlan::may_take(it) && has_timelines(it));
+        let timelines = Vec::from_iter(edges.filter_map(|it| TimelinePlan::new(request, it)));
         Self {
             rollups,
             summaries,
-            rows,
+            rows: timelines
+                .iter()
+                .fold(rows, |rows, it| rows.besides_summarized(it.times)),
+            timelines,
         }
     }
 }
@@ -135,11 +153,39 @@ impl RollupPlan {
 }
 
 impl Share {
+    /// The times in which it leaves summarized rows to others.
+    pub fn counted_of_summarized(self) -> TimeRange {
+        match self {
+            Self::All | Self::Instead(..) => TimeRange::EMPTY,
+            Self::Besides(_, counted) | Self::BesidesBoth(_, counted) => counted,
+        }
+    }
+
+    /// The same, but for the summarized rows of an `edge`, which must adjoin what it leaves already.
+    #[must_use]
+    pub fn besides_summarized(self, edge: TimeRange) -> Self {
+        let counted = self.counted_of_summarized();
+        let both = counted.hull(edge);
+        assert_tiled(both, [counted, edge]);
+        match self {
+            Self::All | Self::Besides(Counter::Summaries, _) => {
+                Self::Besides(Counter::Summaries, both)
+            }
+            Self::Besides(Counter::Rollups, rolled_up) | Self::BesidesBoth(rolled_up, _) => {
+                Self::BesidesBoth(rolled_up, both)
+            }
+            Self::Instead(..) => unreachable!("it has no edges"),
+        }
+    }
+
     /// The parts of `times` that are wanted of a file. Either may be empty.
     pub fn windows(self, times: TimeRange, file: &Entry) -> [TimeRange; 2] {
         match self {
             Self::Besides(by, counted) if by.counts(file) => times.without(counted),
-            Self::All | Self::Besides(..) => [times, TimeRange::EMPTY],
+            Self::BesidesBoth(..) if file.covered => {
+                self.windows_of_covered(times, file.summarized)
+            }
+            Self::All | Self::Besides(..) | Self::BesidesBoth(..) => [times, TimeRange::EMPTY],
             Self::Instead(by, counted) if by.counts(file) => {
                 [times.intersection(counted), TimeRange::EMPTY]
             }
@@ -150,7 +196,10 @@ impl Share {
     /// The parts that may be wanted of any covered file that `is_summarized`, or of any that is not.
     pub fn windows_of_covered(self, times: TimeRange, is_summarized: bool) -> [TimeRange; 2] {
         match self {
-            Self::Besides(Counter::Rollups, counted) => times.without(counted),
+            Self::BesidesBoth(_, counted) if is_summarized => times.without(counted),
+            Self::Besides(Counter::Rollups, counted) | Self::BesidesBoth(counted, _) => {
+                times.without(counted)
+            }
             Self::Besides(Counter::Summaries, counted) if is_summarized => times.without(counted),
             Self::All | Self::Besides(Counter::Summaries, _) => [times, TimeRange::EMPTY],
             Self::Instead(_, counted) => [times.intersection(counted), TimeRange::EMPTY],

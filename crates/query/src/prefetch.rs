@@ -124,7 +124,7 @@ async fn keep(resources: &Resources, file: &Entry) {
 async fn open(resources: &Resources, entry: &Entry) -> Result<()> {
     let (footers, reads) = (&resources.footers, &Reads::default());
     match entry.object.kind {
-        Kind::Tombstones => {}
+        Kind::Timeline | Kind::Tombstones => {}
         Kind::Index => drop(footers.index(entry, reads).await?),
         Kind::Rollup => drop(footers.rollup(entry, reads).await?),
         Kind::Summary => drop(footers.summary(entry, reads).await?),

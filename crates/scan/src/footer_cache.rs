@@ -11,7 +11,7 @@ use foyer::{Cache, CacheBuilder, CacheProperties, Hint};
 use stratum_format::{Bloom, Footer, FormatError, IndexFooter, Key, KeyClass, RollupFooter};
 use stratum_model::{Entry, Extent, Kind, ObjectName};
 use stratum_store::{Reads, Store, StoreError};
-use stratum_summary::{Segment, SegmentEntry, SummaryFooter};
+use stratum_summary::{Segment, SegmentEntry, SummaryFooter, timeline::TimelineFooter};
 
 use crate::{KeptFooters, cpu_scheduler::pause_if_due, error::Result};
 
@@ -139,6 +139,11 @@ impl FooterCache {
             SummaryFooter::memory_bytes,
         )
         .await
+    }
+
+    pub async fn timeline(&self, entry: &Entry, reads: &Reads) -> Result<Arc<TimelineFooter>> {
+        let (decode, memory_bytes) = (TimelineFooter::decode, TimelineFooter::memory_bytes);
+        (self.open(entry, entry.footer, reads, decode, memory_bytes)).await
     }
 
     /// The headers of some of a summary's segments. Those that are not held are read together.

@@ -55,7 +55,7 @@ mod selected;
 mod small_files;
 mod spills;
 mod splits;
-mod timeline;
+mod step_log;
 mod top_k;
 mod trace_bloom;
 mod waves;

@@ -8,7 +8,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use stratum_model::{Entry, Kind, StoredSpan, TimeRange};
-use stratum_plan::{Counter, Output, ScanRequest, Share, Sources, summaries::Located};
+use stratum_plan::{Output, ScanRequest, Share, Sources, summaries::Located};
 
 use crate::{
     Compiler, Counters, Execution, Result,
@@ -104,29 +104,31 @@ impl Scan {
 
     fn sources(&self) -> Sources {
         let cells_in = |times| cells_in(self, times);
-        Sources::choose(&self.request, self.filter.severities, cells_in)
+        Sources::choose(&self.request, self.filter.severities, cells_in, |it| {
+            self.has_timelines(it)
+        })
     }
 
     fn read_from(&self, sources: Sources) -> BoxStream<'static, Result<RecordBatch>> {
-        match (sources.rollups, sources.summaries, &*self.batcher) {
-            (Some(plan), _, Batcher::Groups(aggregation)) => {
-                let from_rollups = RollupScan::new(self, aggregation, plan).run();
-                stream::select(from_rollups, self.read_share(sources.rows)).boxed()
-            }
-            (_, Some(plan), Batcher::Groups(aggregation)) => {
-                let edges = self.edges_to_read_apart(aggregation, &plan);
-                let answered = edges.iter().copied().fold(plan.counted, TimeRange::hull);
-                let (times, counted) = (self.request.times, [plan.counted]);
-                let parts = edges.iter().copied().chain(counted);
-                stratum_plan::assert_tiled(times, parts.chain(times.without(answered)));
-                let from_rows = self.read_share(Share::Besides(Counter::Summaries, answered));
-                let read_edge = |edge| self.read_edge(aggregation, &plan, edge);
-                let mut all = Vec::from_iter(edges.into_iter().map(read_edge));
-                all.extend([SummaryScan::run(self, aggregation, plan, None), from_rows]);
-                stream::select_all(all).boxed()
-            }
-            _ => self.read_share(sources.rows),
+        let Batcher::Groups(aggregation) = &*self.batcher else {
+            return self.read_share(sources.rows);
+        };
+        let (mut all, mut rows) = (Vec::new(), sources.rows);
+        for plan in sources.timelines {
+            all.push(self.count_timelines(aggregation, plan, sources.summaries.clone()));
         }
+        all.extend((sources.rollups).map(|plan| RollupScan::new(self, aggregation, plan).run()));
+        if let Some(plan) = sources.summaries {
+            for edge in self.request.times.without(rows.counted_of_summarized()) {
+                if let Some(states) = self.read_edge(aggregation, &plan, edge) {
+                    all.push(states);
+                    rows = rows.besides_summarized(edge);
+                }
+            }
+            all.push(SummaryScan::run(self, aggregation, plan, None));
+        }
+        all.push(self.read_share(rows));
+        stream::select_all(all).boxed()
     }
 
     /// The matching spans as they were sent, in place of the request's output.

@@ -19,7 +19,7 @@ use stratum_model::Kind;
 pub enum Holds {
     /// Objects that the catalog lists, and that nothing can make again.
     Records,
-    /// Objects that the catalog lists, and that a compactor can make again.
+    /// Objects that the catalog lists, and that a compactor can make again, or queries can do without.
     Derived,
     /// The index of ids.
     Ids,
@@ -79,6 +79,7 @@ folders! {
     Index "index" Holds::Derived,
     Rollup "rollup" Holds::Derived,
     Summary "summary" Holds::Derived,
+    Timeline "timeline" Holds::Derived,
     Ids "ids" Holds::Ids,
     IdCopies "id-copies" Holds::Ids,
     Catalog "catalog" Holds::Catalog,
@@ -119,6 +120,7 @@ impl StoreFolder {
             Kind::Index => Self::Index,
             Kind::Rollup => Self::Rollup,
             Kind::Summary => Self::Summary,
+            Kind::Timeline => Self::Timeline,
             Kind::Tombstones => Self::Tombstones,
         }
     }

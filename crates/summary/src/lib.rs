@@ -20,7 +20,8 @@
 //! ```
 //!
 //! `text` makes templates and terms, and `builder` counts rows by them. `table` stores and merges the
-//! counts by term, and `read` adds them up for a query. `shapes` does both for segments. There is no I/O here.
+//! counts by term, and `read` adds them up for a query. `shapes` does both for segments. A [`timeline`]
+//! counts the rows of less than a period. There is no I/O here.
 //!
 //! Invariants:
 //!
@@ -44,6 +45,7 @@ mod table;
 mod tests;
 mod text;
 mod tile;
+pub mod timeline;
 mod truth;
 
 pub use builder::{Summarizer, SummaryOptions, Task, summarize};

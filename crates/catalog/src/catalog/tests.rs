@@ -376,8 +376,8 @@ async fn a_retention_class_expires_a_whole_day_at_a_time_and_takes_no_other_with
     ];
     let all = classes.map(|(age, days)| Kind::ALL.map(|kind| of_class(kind, age, days)));
     catalog.swap(Vec::new(), all.concat()).await.unwrap();
-    let mut counts = [4; 4];
-    while counts == [4; 4] {
+    let mut counts = [4; Kind::ALL.len()];
+    while counts == [4; Kind::ALL.len()] {
         tokio::time::sleep(Duration::from_secs(10)).await;
         let (snapshot, tenant) = (catalog.snapshot(None).await.unwrap(), Tenant::default());
         let of_kind = |kind| snapshot.entries(&tenant, Signal::Logs, kind, TimeRange::ALL);
@@ -385,7 +385,7 @@ async fn a_retention_class_expires_a_whole_day_at_a_time_and_takes_no_other_with
         let is_kept = |kept: &Entry| of_kind(kept.object.kind).any(|it| *it == *kept);
         assert!(all[1..].iter().flatten().all(is_kept));
     }
-    assert_eq!(counts, [3; 4]);
+    assert_eq!(counts, [3; Kind::ALL.len()]);
 }
 
 #[tokio::test(start_paused = true)]

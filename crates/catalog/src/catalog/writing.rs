@@ -214,7 +214,7 @@ impl Catalog {
     }
 
     /// Has compactors replace a derived object, by reading the data files behind it. It stays in
-    /// use until they have. Does nothing if it is gone, or is being replaced already.
+    /// use until they have. Does nothing if it is gone, or is being replaced already. A timeline is dropped.
     pub async fn rederive(&self, object: &Arc<Entry>) -> Result<()> {
         require(
             object.object.kind != Kind::Data,
@@ -227,7 +227,12 @@ impl Catalog {
         match self.apply(self.new_id()?, change).await? {
             Outcome::Applied(_) => {
                 let (object, times) = (&object.object, object.times.hull());
-                tracing::warn!(%object, ?times, "it will be derived again from the data files");
+                match object.kind {
+                    Kind::Timeline => tracing::warn!(%object, ?times, "it was dropped"),
+                    _ => {
+                        tracing::warn!(%object, ?times, "it will be derived again from the data files")
+                    }
+                }
                 metrics::counter!("stratum_catalog_rederivations_total").increment(1);
                 Ok(())
             }

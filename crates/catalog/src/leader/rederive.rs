@@ -7,6 +7,7 @@
 //! - **Rollups and summaries** must count each row once. So the times are widened until no file or
 //!   object of that kind reaches out of them. Those objects then count exactly those files' rows,
 //!   and all become outgoing, and all the files sources.
+//! - **A timeline** is only dropped. Queries see that its rows are missing, and read them from data files.
 //!
 //! The leader does this, since a node could not: on a busy day some merge would always finish
 //! between its look at the files and its swap.
@@ -26,6 +27,11 @@ pub struct Marks {
 }
 
 impl Marks {
+    pub fn dropping(remove: Vec<Arc<Entry>>) -> Self {
+        let add = Vec::new();
+        Self { remove, add }
+    }
+
     fn set(&mut self, entry: &Arc<Entry>, rederiving: Rederiving) {
         if entry.rederiving != Some(rederiving) {
             self.remove.push(entry.clone());
@@ -42,6 +48,9 @@ pub fn start(snapshot: &Snapshot, objects: &[Arc<Entry>]) -> Marks {
     let Some(object) = objects.first() else {
         return Marks::default();
     };
+    if object.object.kind == Kind::Timeline {
+        return Marks::dropping(objects.to_vec());
+    }
     let names: HashSet<_> = objects.iter().map(|it| &it.object).collect();
     let part = objects
         .iter()
@@ -86,7 +95,7 @@ pub fn start(snapshot: &Snapshot, objects: &[Arc<Entry>]) -> Marks {
             Kind::Index => wanted.index = Some(part),
             Kind::Rollup => wanted.rollup = true,
             Kind::Summary => wanted.summary = true,
-            Kind::Data | Kind::Tombstones => {}
+            Kind::Data | Kind::Timeline | Kind::Tombstones => {}
         }
         match entry.object.kind {
             Kind::Data => marks.set(entry, Rederiving::Source(wanted)),

@@ -3,10 +3,10 @@
 //! Indexes, rollups and summaries merge up to a day, and nothing can be subtracted from them. So in the
 //! version in which the file is replaced, those that have the removed rows begin to be derived again
 //! (`rederive`). That takes a while. Until then they stay in use, and for a purge their entries say in
-//! which region they are *stale*.
+//! which region they are *stale*. The timelines that may have those rows are dropped in that same version.
 //!
 //! Invariant: outside its stale region, and above the floors of retention rules, a rollup or summary
-//! counts exactly the rows of live files.
+//! counts exactly the rows of live files. No timeline has a row that was removed.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -28,13 +28,21 @@ pub trait Draft {
 
 /// Returns false, and does nothing, if the input is gone.
 pub fn apply(draft: &mut impl Draft, rewrite: &Rewrite) -> bool {
-    for kind in [Kind::Index, Kind::Rollup, Kind::Summary, Kind::Data] {
+    for kind in [
+        Kind::Index,
+        Kind::Rollup,
+        Kind::Summary,
+        Kind::Timeline,
+        Kind::Data,
+    ] {
         let snapshot = draft.snapshot();
         let Some(input) = live(&snapshot, &rewrite.input) else {
             return false;
         };
         draft.apply(match kind {
             Kind::Data => replace(input, rewrite),
+            Kind::Timeline if !input.summarized => Marks::default(),
+            Kind::Timeline => drop_timelines(&snapshot, &input, rewrite.removed.times.ranges()),
             _ => derive_again(&snapshot, &input, kind, rewrite),
         });
     }
@@ -68,6 +76,13 @@ fn replace(input: Arc<Entry>, rewrite: &Rewrite) -> Marks {
             .collect(),
         remove: vec![input],
     }
+}
+
+/// Those of these `times`, and of the tenant and signal of an entry.
+fn drop_timelines(snapshot: &Snapshot, of: &Entry, times: &[TimeRange]) -> Marks {
+    let within = |&times| snapshot.entries(&of.object.tenant, of.signal, Kind::Timeline, times);
+    let timelines = times.iter().flat_map(within);
+    Marks::dropping(timelines.unique_by(|it| it.object.clone()).collect())
 }
 
 fn derive_again(snapshot: &Snapshot, input: &Entry, kind: Kind, rewrite: &Rewrite) -> Marks {
@@ -120,6 +135,7 @@ pub fn derive_expired_again(draft: &mut impl Draft, purge: &Entry, dropped_befor
     let Some(hull) = times.iter().copied().reduce(TimeRange::hull) else {
         return;
     };
+    draft.apply(drop_timelines(&draft.snapshot(), purge, &times));
     let region = Region::of_all_services(times.iter().copied());
     for kind in [Kind::Index, Kind::Rollup, Kind::Summary] {
         let mut days = BTreeMap::<_, Vec<_>>::new();

@@ -359,10 +359,7 @@ impl Transaction {
         if !remove.is_empty() {
             self.head.last_removal = self.head.version;
         }
-        self.apply(Marks {
-            remove,
-            add: Vec::new(),
-        });
+        self.apply(Marks::dropping(remove));
     }
 
     /// Removes entries whose rows are all past the grace, after a tick or if some were `left_over`.

@@ -37,6 +37,8 @@ impl Level {
     /// A floor spares the rules of its class that have dropped nothing. A node that did not heed that would
     /// remove their rows.
     pub const IDLE_RULES: Self = Self(3);
+    /// The catalog may list timelines, whose entries an earlier release cannot decode.
+    pub const TIMELINES: Self = Self(3);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
     pub const NEWEST: Self = Self(3);
 

@@ -19,9 +19,9 @@ pub(crate) enum Step {
     First,
     /// Summarizes files, which stay as they are.
     Summarize,
-    /// Drops outgoing objects, and puts incoming ones into use. It reads nothing.
+    /// Drops outgoing objects or old timelines, and puts incoming ones into use. It reads nothing.
     Replace,
-    /// Merges indexes, rollups or summaries.
+    /// Merges indexes, rollups, summaries or timelines.
     Derived,
     /// Merges files whose outputs a later merge will read.
     Grow,

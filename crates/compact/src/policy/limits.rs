@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use stratum_model::{Derivatives, Entry, Kind};
+use stratum_summary::timeline::is_sparse;
 
 /// About 7M rows, which one core merges in 15 s. Larger files would keep a burst of writes from
 /// settling in half a minute.
@@ -16,6 +17,9 @@ const MEMORY_PER_POSTING: u64 = 12;
 const MEMORY_PER_CELL: u64 = 64;
 /// A summary is merged a block at a time, but holds one service's shapes of one window.
 const MEMORY_PER_SUMMARY_WEIGHT: u64 = 16;
+/// A sparse timeline is decoded whole. Any other is copied, into a buffer that grows by doubling.
+const MEMORY_PER_SPARSE_BYTE: u64 = 12;
+const MEMORY_PER_SPARSE_ROW: u64 = 96;
 /// For the postings and cells of a row, while its first merge runs.
 const MEMORY_TO_COVER_A_ROW: u64 = 96;
 /// An allowance, not an estimate. A summary takes memory by the template and the term, up to 1,000
@@ -127,6 +131,10 @@ pub(super) fn memory_to_merge(file: &Entry) -> u64 {
         Kind::Index => file.rows * MEMORY_PER_POSTING,
         Kind::Rollup => file.rows * MEMORY_PER_CELL,
         Kind::Summary => file.rows * MEMORY_PER_SUMMARY_WEIGHT,
+        Kind::Timeline if is_sparse(file) => {
+            file.bytes * MEMORY_PER_SPARSE_BYTE + file.rows * MEMORY_PER_SPARSE_ROW
+        }
+        Kind::Timeline => 3 * file.bytes,
         Kind::Data => {
             let to_cover = if file.covered {
                 0

@@ -12,7 +12,7 @@
 //!    (`tiers`). A pool too large for one file is divided by service as well (`levels`, `ranges`).
 //! 5. When they stop coming, the pool *settles*: each service ends in as few files as is worth it.
 //!
-//! Indexes, rollups and summaries merge by rules of their own (`derived`). Jobs that have failed are
+//! Indexes, rollups and summaries merge by rules of their own (`derived`), as do `timelines`. Jobs that have failed are
 //! made smaller (`setbacks`).
 //! `simulation` plays workloads against it, and journal/compaction.md has the numbers.
 //!
@@ -32,6 +32,7 @@ mod setbacks;
 #[cfg(test)]
 mod simulation;
 mod tiers;
+mod timelines;
 mod waiting;
 
 use std::sync::Arc;
@@ -47,6 +48,7 @@ use limits::memory_to_merge;
 pub(crate) use rate::rows_per_second;
 pub(crate) use setbacks::Setbacks;
 use stratum_model::{DAY, Entry, Kind, Nanos};
+pub(crate) use timelines::wants_timeline;
 use waiting::{
     FLUSHED_WAIT, LARGE_QUIET_DIVISOR, LOPSIDED_WAIT, QUIET_DIVISOR, QUIET_WAIT, THIN_FILES,
     THIN_FLUSHED_WAIT, THIN_ROWS,
@@ -64,6 +66,9 @@ pub(crate) fn plan(
     plan_by_day(files, now, limits, observer, |day, entries, observer| {
         let mut jobs = deriving::rederive(&entries, limits, observer);
         let (files, mut derived): (Files, Files) = entries.into_iter().partition(is_data);
+        let is_timeline = |it: &mut &Arc<Entry>| it.object.kind == Kind::Timeline;
+        let timelines = derived.extract_if(.., is_timeline).collect();
+        jobs.extend(day.plan_timelines(timelines, observer));
         let is_wanted = Kind::ALL.map(|kind| files.iter().any(|it| it.wanted().includes(kind)));
         derived.retain(|object| deriving::may_merge(object, |kind| is_wanted[kind as usize]));
         derived.retain(|object| setbacks.inputs_max(object) > 1);

@@ -47,6 +47,7 @@ fn run(step: Step, inputs: &[Stored]) -> Vec<Stored> {
             let options = stratum_summary::SummaryOptions {
                 keep_since: 0,
                 rows_per_second: 1e6,
+                with_timeline: false,
                 memory_bytes: job.summary_memory_bytes(),
                 threads: 1,
                 run: &|tasks| tasks.into_iter().for_each(|task| task()),
@@ -102,7 +103,7 @@ fn check(signal: Signal, push: impl Fn(&mut RowsBuilder, usize, &mut SmallRng)) 
         let flushed = checked(&encode_file(&[batch]).unwrap(), false);
         objects.extend(run(Step::First, &[flushed]));
     }
-    let [mut data, indexes, rollups, _] = Kind::ALL.map(|kind| {
+    let [mut data, indexes, rollups, _, _] = Kind::ALL.map(|kind| {
         Vec::from_iter(
             objects
                 .iter()

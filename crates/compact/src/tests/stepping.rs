@@ -353,7 +353,7 @@ async fn no_object_has_rows_of_two_retention_classes() {
         let snapshot = cluster.snapshot().await;
         assert_eq!(covered_rows(&snapshot), rows_kept);
         assert_eq!(cluster.rolled_up(&snapshot).await, rows_kept);
-        for kind in Kind::ALL {
+        for kind in [Kind::Data, Kind::Index, Kind::Rollup, Kind::Summary] {
             let classes = BTreeSet::from_iter(entries(&snapshot, kind).map(|it| it.class));
             let expected = [others, if days > 3 { errors } else { others }];
             assert_eq!(classes, expected.into(), "{kind:?}");

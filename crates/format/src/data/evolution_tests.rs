@@ -28,7 +28,7 @@ fn merged(file: &Stored) -> Result<Vec<EncodedFile>, FormatError> {
         Kind::Data => merge_files(inputs, &hourly(0, u64::MAX)),
         Kind::Index => merge_indexes(inputs, false),
         Kind::Rollup => merge_rollups(inputs, false),
-        Kind::Summary | Kind::Tombstones => unreachable!("its own crate tests it"),
+        Kind::Summary | Kind::Timeline | Kind::Tombstones => unreachable!("its own crate tests it"),
     }
 }
 

@@ -123,7 +123,9 @@ fn blocks((entry, bytes): &Stored) -> Vec<Extent> {
                 .chain(footer.trace_filter())
                 .collect()
         }
-        Kind::Summary | Kind::Tombstones => unreachable!("its own crate fuzzes it"),
+        Kind::Summary | Kind::Timeline | Kind::Tombstones => {
+            unreachable!("its own crate fuzzes it")
+        }
         Kind::Rollup => RollupFooter::decode(entry, &footer)
             .unwrap()
             .blocks()
@@ -160,7 +162,9 @@ fn with_extent_replaced(entry: &Entry, footer: &[u8], old: Extent, new: Extent) 
                 .for_each(|block| replace(&mut block.extent));
             sealed::seal(Kind::Rollup, &contents)
         }
-        Kind::Summary | Kind::Tombstones => unreachable!("its own crate fuzzes it"),
+        Kind::Summary | Kind::Timeline | Kind::Tombstones => {
+            unreachable!("its own crate fuzzes it")
+        }
     }
 }
 

@@ -160,7 +160,7 @@ pub struct CostReport {
 fn holds_records(family: Family) -> bool {
     matches!(
         family,
-        Family::Data | Family::Index | Family::Rollup | Family::Summary
+        Family::Data | Family::Index | Family::Rollup | Family::Summary | Family::Timeline
     )
 }
 

@@ -136,7 +136,7 @@ impl Gate {
                 .is_some_and(|limit| !self.rates.lock().admit(limit));
         let is_control = !matches!(
             locate(path).0,
-            Family::Data | Family::Index | Family::Rollup | Family::Summary
+            Family::Data | Family::Index | Family::Rollup | Family::Summary | Family::Timeline
         );
         let is_paced = !(is_control && conditions.spares_control_objects);
         Fate {

@@ -1,7 +1,7 @@
 //! The objects that really exist, in two folders.
 //!
 //! Data files are cut by the hour. Derived objects are merged into one for each finished day, and one
-//! for every three hours of today.
+//! for every three hours of today. Timelines stay as their streams and stretches leave them.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -16,7 +16,7 @@ use stratum_lab::kestrel::Stream;
 use stratum_model::{DAY, Entry, HOUR, Kind, Part, TimeRange};
 
 use super::END;
-use super::writers::{self, Object, is_data};
+use super::writers::{self, Object, is_data, is_timeline};
 
 /// What the merge policy lets a data file hold.
 pub const FILE_BYTES: u64 = 256 << 20;
@@ -26,7 +26,7 @@ pub const PART_ROWS: u64 = 48_000_000;
 /// They may lie on different disks.
 pub struct Folders {
     pub month: PathBuf,
-    /// The data files of the dense stretches, which only the edges of ranges read.
+    /// The data files and timelines of the dense stretches, which only the edges of ranges read.
     pub dense: PathBuf,
 }
 
@@ -87,7 +87,8 @@ pub fn make(folders: &Folders, contents: &Contents) -> Result<()> {
     let shelf = Shelf::new(folders.month.join("real"))?;
     let dense_shelf = Shelf::new(folders.dense.join("real"))?;
     let shelve_data = |shelf: &Shelf, objects: Vec<Object>| {
-        let (data, derived): (Vec<_>, Vec<_>) = objects.into_iter().partition(is_data);
+        let is_final = |it: &Object| is_data(it) || is_timeline(it);
+        let (data, derived): (Vec<_>, Vec<_>) = objects.into_iter().partition(is_final);
         data.iter().try_for_each(|it| shelf.put(it).map(drop))?;
         Ok(derived)
     };

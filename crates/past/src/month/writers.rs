@@ -16,9 +16,15 @@ use stratum_format::{
 };
 use stratum_inputs::otlp::protobuf::{Decoded, decode as decode_otlp};
 use stratum_lab::kestrel::{self, Profile, Stream};
-use stratum_model::{Entry, HOUR, Kind, Nanos, ObjectName, Signal, Tenant, TimeRange, Version};
-use stratum_summary::{Summarizer, merge_summaries};
+use stratum_model::{
+    DAY, Entry, HOUR, Kind, Nanos, ObjectName, Signal, Tenant, TimeRange, Version,
+};
+use stratum_summary::{Summarizer, merge_summaries, timeline::merge_timelines};
 
+use super::{END, objects::FILE_BYTES};
+
+/// Today included, as the merge policy has it.
+const DAYS_OF_TIMELINES: Nanos = 8;
 /// About what one ingester flushes at once.
 const SLICES_IN_FLUSH: usize = 8;
 /// Of the services, by traffic. A minute of the company's logs fills half a data file in each.
@@ -102,9 +108,22 @@ pub fn settled(streams: &[Stream], records_per_second: f64) -> Result<Vec<Object
         };
         let inputs = covered.into_group_map_by(|it| range_of(it.0.services.bounds()[0]));
         let outputs: Vec<_> = inputs.into_par_iter().map(settle).collect::<Result<_>>()?;
-        all.extend(outputs.into_iter().flatten());
+        let (timelines, others): (Vec<_>, Vec<_>) =
+            outputs.into_iter().flatten().partition(is_timeline);
+        all.extend(others.into_iter().chain(copied_together(timelines)?));
     }
     Ok(all)
+}
+
+/// Timelines of one signal and minute, in objects as large as the merge policy makes them.
+fn copied_together(timelines: Vec<Object>) -> Result<Vec<Object>> {
+    let mut bytes = 0;
+    let batches = timelines.into_iter().into_group_map_by(|it| {
+        bytes += it.0.bytes;
+        bytes / FILE_BYTES
+    });
+    let copies = batches.into_values().map(|it| merge(&it, false));
+    copies.flatten_ok().collect()
 }
 
 /// The first name of each.
@@ -120,7 +139,9 @@ fn service_ranges(profile: Profile) -> Vec<&'static str> {
 
 /// The files are of one signal, which arrives at this rate.
 fn summarize(files: &[Object], rows_per_second: f64) -> Result<Vec<Object>> {
-    let mut summarizer = Summarizer::new(files[0].0.signal, Nanos::MIN);
+    let age = END / DAY - files[0].0.times.hull().min / DAY;
+    let mut summarizer =
+        Summarizer::new(files[0].0.signal, Nanos::MIN).writing_timeline(age < DAYS_OF_TIMELINES);
     for (entry, bytes) in files {
         summarizer.add_file(entry, bytes)?;
     }
@@ -132,12 +153,17 @@ pub fn is_data((entry, _): &Object) -> bool {
     entry.object.kind == Kind::Data
 }
 
+pub fn is_timeline((entry, _): &Object) -> bool {
+    entry.object.kind == Kind::Timeline
+}
+
 /// The inputs are derived objects of one kind, signal and day.
 pub fn merge(inputs: &[Object], should_cut: bool) -> Result<Vec<Object>> {
     let outputs = match inputs[0].0.object.kind {
         Kind::Index => merge_indexes(inputs, should_cut),
         Kind::Rollup => merge_rollups(inputs, should_cut),
         Kind::Summary => merge_summaries(inputs, should_cut),
+        Kind::Timeline => merge_timelines(inputs),
         Kind::Data | Kind::Tombstones => unreachable!("only derived objects are merged again"),
     };
     Ok(outputs?.into_iter().map(named).collect())

@@ -10,13 +10,14 @@
 //! 6. Each service's period must have been answered by exactly one of those (`accounts`).
 //!
 //! Steps 3 and 4 know only something of the rows, so the predicate is judged in a logic that has
-//! room for "maybe" (`test`).
+//! room for "maybe" (`test`). The same tests are put to `timelines`, for the times beside the tiles.
 
 mod accounts;
 mod located;
 mod pending;
 mod terms;
 mod test;
+mod timelines;
 
 use stratum_format::{Column, Fixed};
 use stratum_model::{DAY, HOUR, Signal, TimeRange};
@@ -29,6 +30,7 @@ pub use self::{
     pending::Pending,
     terms::TermJudge,
     test::{Leaf, LeafKind, Test},
+    timelines::TimelinePlan,
 };
 use crate::{
     Comparison, Condition, Literal, Measure, Output, Pattern, Postings, Predicate, Scalar,
@@ -67,13 +69,31 @@ pub struct SummaryPlan {
     /// Whether the output reads the body's pattern, which follows from its template.
     pub outputs_patterns: bool,
     signal: Signal,
-    coarsest: Resolution,
+    /// `None` if the request's buckets cut through periods.
+    coarsest: Option<Resolution>,
     has_totals: bool,
 }
 
 impl SummaryPlan {
     /// `None` if summaries can answer no part of it.
     pub fn new(request: &ScanRequest) -> Option<Self> {
+        let plan = Self::of_shapes(request)?;
+        let postings = Condition::of(&request.predicate).postings(&Default::default());
+        let is_wide = matches!(postings, Postings::Anywhere);
+        // Errors lie apart in data files. They are fewer than all the templates that would be masked or
+        // matched, and quicker to read than every service's segments.
+        let is_for_errors = request.predicate.conjuncts().iter().any(passes_only_errors)
+            && (plan.outputs_patterns
+                || !plan.regexes.is_empty()
+                || is_wide && !plan.output_fields.is_empty());
+        // No term says which services have a regex, and a scan of them all shows the newest rows first.
+        let is_for_rows =
+            is_for_errors || plan.regexes.len() > if is_wide { 0 } else { REGEXES_MAX };
+        (plan.coarsest.is_some() && !plan.counted.is_empty() && !is_for_rows).then_some(plan)
+    }
+
+    /// `None` unless the rows' shapes and times are all that it reads.
+    fn of_shapes(request: &ScanRequest) -> Option<Self> {
         let Output::Groups { keys, measures } = &request.output else {
             return None;
         };
@@ -91,7 +111,7 @@ impl SummaryPlan {
             groups_by_duration: false,
             outputs_patterns: false,
             signal: request.signal,
-            coarsest: Resolution::Hour,
+            coarsest: Some(Resolution::Hour),
             has_totals: false,
         };
         keys.iter().try_for_each(|key| plan.add_output(key))?;
@@ -112,19 +132,9 @@ impl SummaryPlan {
         // The id index leads straight to an id's few rows. Long words are in it too, but may be many.
         let seeks_id =
             |leaf: &Leaf| Condition::of(&leaf.predicate).names_ids() && !plan.is_exact_phrase(leaf);
-        let condition = Condition::of(&request.predicate);
-        let is_for_index = condition.names_ids() && plan.leaves.iter().any(seeks_id);
-        let is_wide = matches!(condition.postings(&Default::default()), Postings::Anywhere);
-        // Errors lie apart in data files. They are fewer than all the templates that would be masked or
-        // matched, and quicker to read than every service's segments.
-        let is_for_errors = request.predicate.conjuncts().iter().any(passes_only_errors)
-            && (plan.outputs_patterns
-                || !plan.regexes.is_empty()
-                || is_wide && !plan.output_fields.is_empty());
-        // No term says which services have a regex, and a scan of them all shows the newest rows first.
-        let is_for_rows =
-            is_for_errors || plan.regexes.len() > if is_wide { 0 } else { REGEXES_MAX };
-        (!plan.counted.is_empty() && !is_for_index && !is_for_rows).then_some(plan)
+        let is_for_index =
+            Condition::of(&request.predicate).names_ids() && plan.leaves.iter().any(seeks_id);
+        (!is_for_index).then_some(plan)
     }
 
     /// They make up `counted` within a day, newest first.
@@ -136,7 +146,8 @@ impl SummaryPlan {
         let before_last_hour = TimeRange::until(self.counted.max.saturating_sub(HOUR));
         let middle = (self.counted.intersection(before_last_hour)).whole_windows(HOUR);
         let [first, last] = self.counted.without(middle);
-        let cut = |times: TimeRange| Tile::cut(times.intersection(day), self.coarsest);
+        let coarsest = self.coarsest.expect("it is a plan for summaries");
+        let cut = |times: TimeRange| Tile::cut(times.intersection(day), coarsest);
         let tiles = Vec::from_iter([first, middle, last].into_iter().flat_map(cut).rev());
         assert_tiled(
             self.counted.intersection(day),
@@ -240,7 +251,7 @@ impl SummaryPlan {
                         |it: &Resolution| width % it.length() == 0 && origin % it.length() == 0;
                     self.coarsest = self
                         .coarsest
-                        .min(Resolution::ALL.into_iter().rfind(divides)?);
+                        .min(Resolution::ALL.into_iter().rfind(divides));
                 }
                 _ => {
                     let field = self.add_column(leaf.as_column()?)?;

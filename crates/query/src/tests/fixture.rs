@@ -22,7 +22,7 @@ use stratum_format::{
 use stratum_model::*;
 use stratum_sql::HasToken;
 use stratum_store::{CacheConfig, Store};
-use stratum_summary::{Summarizer, merge_summaries};
+use stratum_summary::{Summarizer, merge_summaries, timeline::merge_timelines};
 
 use super::records::{Record, nest, record};
 use crate::{Answer, Config, Engine, QueryError, SqlRequest, Table};
@@ -45,6 +45,8 @@ pub struct Fixture {
     pub forgets_nested_keys: bool,
     /// Whether merges summarize their rows even if no input is summarized.
     pub summarizes: bool,
+    /// Whether the next summaries come with timelines.
+    pub writes_timelines: bool,
     /// The rate that the next summaries are made for, which decides what gaps they have.
     pub rows_per_second: Option<f64>,
 }
@@ -112,6 +114,7 @@ impl Fixture {
             nests: false,
             forgets_nested_keys: false,
             summarizes: false,
+            writes_timelines: false,
             rows_per_second: None,
             catalog,
             store,
@@ -216,11 +219,13 @@ impl Fixture {
             Kind::Index => merge_indexes(&whole, cut),
             Kind::Rollup => merge_rollups(&whole, cut),
             Kind::Summary => merge_summaries(&whole, cut),
+            Kind::Timeline => merge_timelines(&whole),
             Kind::Tombstones => unreachable!("they are never merged"),
         };
         let mut outputs = outputs.unwrap();
         if summarizes && inputs[0].object.kind == Kind::Data {
-            let mut summarizer = Summarizer::new(inputs[0].signal, 0);
+            let mut summarizer =
+                Summarizer::new(inputs[0].signal, 0).writing_timeline(self.writes_timelines);
             for (entry, bytes) in whole.iter().filter(|(entry, _)| !entry.summarized) {
                 summarizer.add_file(entry, bytes).unwrap();
             }

@@ -25,6 +25,7 @@ mod row_filter;
 mod shortcuts;
 mod summaries;
 mod thresholds;
+mod timelines;
 mod tiny_files;
 mod traces;
 mod undecodable;

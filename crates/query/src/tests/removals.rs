@@ -52,7 +52,7 @@ async fn store_with_grace(seed: u64, grace: Duration, files: usize) -> Fixture {
     fixture
 }
 
-fn start_compactor(fixture: &Fixture) -> DropGuard {
+pub fn start_compactor(fixture: &Fixture) -> DropGuard {
     let (config, cancel) = (
         stratum_compact::Config {
             memory_bytes: 1 << 30,
@@ -88,7 +88,7 @@ async fn hold_derived_objects(fixture: &Fixture) -> Claim {
     }
 }
 
-async fn until(fixture: &Fixture, what: &str, holds: impl Fn(&Snapshot) -> bool) {
+pub async fn until(fixture: &Fixture, what: &str, holds: impl Fn(&Snapshot) -> bool) {
     for _ in 0..6000 {
         if holds(&fixture.catalog.snapshot(None).await.unwrap()) {
             return;
@@ -98,7 +98,7 @@ async fn until(fixture: &Fixture, what: &str, holds: impl Fn(&Snapshot) -> bool)
     panic!("waited in vain until {what}");
 }
 
-async fn remove(plain: &SessionContext, signal: Signal, condition: impl std::fmt::Display) {
+pub async fn remove(plain: &SessionContext, signal: Signal, condition: impl std::fmt::Display) {
     let kept = format!(
         "SELECT * FROM {} WHERE ({condition}) IS NOT TRUE",
         signal.name()
@@ -126,7 +126,7 @@ async fn compare_many(fixture: &mut Fixture, plain: &SessionContext) {
     }
 }
 
-async fn begin_purge(fixture: &Fixture, signal: Signal, predicate: Predicate) {
+pub async fn begin_purge(fixture: &Fixture, signal: Signal, predicate: Predicate) {
     let tenant = &Tenant::default();
     let request = ScanRequest::new(signal, TimeRange::ALL, predicate, Output::Rows(Vec::new()));
     let found = fixture.engine.find_to_purge(
@@ -153,7 +153,7 @@ async fn begin_purge(fixture: &Fixture, signal: Signal, predicate: Predicate) {
     );
 }
 
-async fn until_removed(fixture: &Fixture) {
+pub async fn until_removed(fixture: &Fixture) {
     until(fixture, "they are removed", |it| {
         it.all_purges()
             .all(|it| it.purge_state() != Some(PurgeState::Running))

@@ -5,7 +5,9 @@ use std::thread;
 
 use stratum_model::{MINUTE, SECOND};
 
-use super::{edges, fixture::Fixture, locate, peers::Conduct::Sound, random, summaries, window};
+use super::{
+    edges, fixture::Fixture, locate, peers::Conduct::Sound, random, summaries, timelines, window,
+};
 
 fn with_tiny_thresholds(check: impl AsyncFn(u64) + Sync) {
     let run = |seed| {
@@ -48,6 +50,11 @@ fn summaries_answer_as_a_full_scan() {
         summaries::check(&mut Fixture::new(seed + 9_000).await, seed).await;
         edges::check(seed).await;
     });
+}
+
+#[test]
+fn timelines_answer_as_a_full_scan() {
+    with_tiny_thresholds(async |seed| _ = timelines::check(seed + 9_000).await);
 }
 
 #[test]

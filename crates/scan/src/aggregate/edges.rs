@@ -1,4 +1,4 @@
-//! The old edges of a range whose bounds are exact.
+//! The old edges of a range whose bounds are exact, where there are no timelines or a few services are named.
 //!
 //! Summaries count by ten seconds, so the rows of a period that a bound cuts through must be read. For a
 //! search of all services those are millions of bodies. But the period's own counts settle most services:
@@ -48,21 +48,6 @@ pub(super) fn period_of(edge: TimeRange) -> TimeRange {
 }
 
 impl Scan {
-    /// Those beside the times that `plan` counts for which [`Self::read_edge`] does better than a plain scan.
-    pub(crate) fn edges_to_read_apart(
-        &self,
-        aggregation: &Aggregation,
-        plan: &SummaryPlan,
-    ) -> Vec<TimeRange> {
-        let is_worth_it = |&edge: &TimeRange| {
-            !edge.is_empty()
-                && self.summarized_files_in(edge).next().is_some()
-                && (aggregation.can_count_lists(self, edge) || self.is_worth_narrowing(plan, edge))
-        };
-        let edges = self.request.times.without(plan.counted).into_iter();
-        edges.filter(is_worth_it).collect()
-    }
-
     fn is_worth_narrowing(&self, plan: &SummaryPlan, edge: TimeRange) -> bool {
         let period = period_of(edge);
         // As if each file's rows were spread evenly over its times.
@@ -84,19 +69,24 @@ impl Scan {
         (partitions.filter(|it| it.summarized)).flat_map(move |it| it.files_in(times))
     }
 
-    /// The states of the summarized rows of an edge.
+    /// The states of the summarized rows of an edge beside the times that `plan` counts. `None` if a plain scan
+    /// does as well.
     pub(crate) fn read_edge(
         &self,
         aggregation: &Arc<Aggregation>,
         plan: &SummaryPlan,
         edge: TimeRange,
-    ) -> States {
+    ) -> Option<States> {
+        self.summarized_files_in(edge)
+            .next()
+            .filter(|_| !edge.is_empty())?;
         if !self.is_worth_narrowing(plan, edge) {
-            return self.within(edge).read_summarized(aggregation);
+            let has_lists = aggregation.can_count_lists(self, edge);
+            return has_lists.then(|| aggregation.count_lists(self.within(edge)));
         }
         let (scan, aggregation) = (self.clone(), aggregation.clone());
         let planned = async move { scan.narrowed_scans(&aggregation, edge).await };
-        stream::once(planned).try_flatten().boxed()
+        Some(stream::once(planned).try_flatten().boxed())
     }
 
     fn read_summarized(self, aggregation: &Arc<Aggregation>) -> States {

@@ -2,10 +2,10 @@
 //!
 //! It yields partial states, which the second half adds up. They come from five places:
 //!
-//! - `rollups` or `summaries`, for the periods that the plan gives them;
+//! - `rollups` or `summaries`, for the periods that the plan gives them, and timelines for their edges;
 //! - `blocks`, for the newest files, which the window holds;
 //! - `cache`, for a morsel that a request of the same shape has aggregated before;
-//! - `match_lists`, for the `edges` of exact ranges;
+//! - `match_lists`, for the other `edges` of exact ranges;
 //! - `partial`, which aggregates a morsel's rows: by their dictionary codes where it can
 //!   (`weighted`), and else by DataFusion's operator (`operators`).
 //!

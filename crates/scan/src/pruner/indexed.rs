@@ -76,7 +76,8 @@ impl Pruner {
 
     /// Whether it reads only the rows that counts leave, which are of few times.
     fn is_beside_counts(&self) -> bool {
-        matches!(self.scan.share, Share::Besides(..)) || self.scan.listed_files.is_some()
+        matches!(self.scan.share, Share::Besides(..) | Share::BesidesBoth(..))
+            || self.scan.listed_files.is_some()
     }
 
     /// The times at which a file that it lists may have a wanted row. In order, and apart.

@@ -68,10 +68,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     ensure!(!times.is_empty(), "--from must be before --to");
     let (snapshot, mut files) = current_files(&store, times).await?;
     let bytes = ByteSize(files.iter().map(|file| file.bytes).sum());
-    let [data, indexes, rollups, summaries] =
+    let [data, indexes, rollups, summaries, timelines] =
         Kind::ALL.map(|kind| files.iter().filter(|file| file.object.kind == kind).count());
+    let timelines = match timelines {
+        0 => String::new(),
+        count => format!(" and {count} timelines"),
+    };
     println!(
-        "Snapshot {}: {data} data files, {indexes} indexes and {rollups} rollups, with {summaries} summaries: {bytes}.",
+        "Snapshot {}: {data} data files, {indexes} indexes and {rollups} rollups, with {summaries} summaries{timelines}: {bytes}.",
         snapshot.number()
     );
 
@@ -185,7 +189,12 @@ async fn report(store: &Store, damages: &[Damage], repair: bool) -> anyhow::Resu
             for Damage { file, problem } in &repairs {
                 println!("{problem}");
                 catalog.rederive(file).await?;
-                println!("  A compactor will build it again.");
+                match file.object.kind {
+                    Kind::Timeline => {
+                        println!("  It was dropped, since queries can do without it.")
+                    }
+                    _ => println!("  A compactor will build it again."),
+                }
             }
             Ok(())
         };

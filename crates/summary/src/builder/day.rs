@@ -9,6 +9,7 @@ use crate::{
     interner::Arena,
     shapes::EncodedSegment,
     table::{Writer, label_order},
+    timeline::{self, EncodedSection, SectionDraft},
 };
 
 pub(super) struct DayDraft {
@@ -22,6 +23,9 @@ pub(super) struct DayDraft {
     gaps: Vec<Gap>,
     times: Vec<TimeRange>,
     segment_bytes: usize,
+    /// Of a timeline: the open one, and those that have ended.
+    section: SectionDraft,
+    sections: Vec<EncodedSection>,
 }
 
 impl DayDraft {
@@ -37,6 +41,8 @@ impl DayDraft {
             gaps: Vec::new(),
             times: Vec::new(),
             segment_bytes: 0,
+            section: SectionDraft::new(signal, day),
+            sections: Vec::new(),
         }
     }
 
@@ -59,17 +65,32 @@ impl DayDraft {
         }
         if !terms::add(name, &service, &values, &mut self.labels, &mut self.terms) {
             (self.gaps).extend(gaps(|it| it >= finest, Some(name), &times));
+        } else if finest == Resolution::TenSeconds && !service.times.is_empty() {
+            // Without the period's totals a timeline is of no use, and random words would swell it.
+            super::timeline::add(&mut self.section, (self.signal, name), &service, &values);
         }
+    }
+
+    /// Encodes what it has of a timeline, which [`Self::write`] would otherwise do on one thread.
+    pub fn end_section(&mut self) {
+        let new = SectionDraft::new(self.signal, self.day);
+        (self.sections).extend(std::mem::replace(&mut self.section, new).finish());
     }
 
     /// With the summary that it will become.
     pub fn memory_bytes(&self) -> usize {
-        self.terms.memory_bytes() + 2 * self.segment_bytes + self.all_services.memory_bytes()
+        self.terms.memory_bytes()
+            + 2 * self.segment_bytes
+            + self.all_services.memory_bytes()
+            + self.section.memory_bytes()
     }
 
-    /// One summary of all `drafts`, which are of one day and may share services.
-    pub fn write(drafts: Vec<Self>) -> Vec<EncodedFile> {
+    /// One summary of all `drafts`, which are of one day and may share services. Then any timeline.
+    pub fn write(mut drafts: Vec<Self>) -> Vec<EncodedFile> {
         let (signal, finest) = (drafts[0].signal, drafts[0].finest);
+        drafts.iter_mut().for_each(Self::end_section);
+        let sections = drafts.iter_mut().flat_map(|it| it.sections.drain(..));
+        let timeline = timeline::write(signal, sections.collect());
         let times = TimeRanges::covering(drafts.iter().flat_map(|it| &it.times).copied());
         let is_left_out = |it| finest.is_none_or(|finest| it < finest);
         let mut all_gaps = gaps(is_left_out, None, &times);
@@ -99,7 +120,7 @@ impl DayDraft {
         Draft::write(terms, &mut writer);
         segments.sort_by_cached_key(|it| (it.entry.name.position(), it.entry.name.clone()));
         segments.into_iter().for_each(|it| writer.push_segment(it));
-        writer.finish()
+        writer.finish().into_iter().chain(timeline).collect()
     }
 }
 

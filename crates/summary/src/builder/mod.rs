@@ -5,7 +5,7 @@
 //! 2. At the end, it is known which resolutions are worth keeping, and which of a service's fields
 //!    have few values (`fields`).
 //! 3. Each service's rows become its segments (`shapes`). Its terms are worked out once for each
-//!    template (`text_terms`), and take the template's counts (`terms`).
+//!    template (`text_terms`), and take the template's counts (`terms`). Its codes may go into a `timeline`.
 //! 4. The terms of all services are sorted together, and written (`draft`, `day`).
 //!
 //! `pieces` takes the first three steps a few services at a time, and on several threads.
@@ -18,6 +18,7 @@ mod service;
 mod shapes;
 mod terms;
 mod text_terms;
+mod timeline;
 mod worth;
 
 use std::collections::BTreeMap;
@@ -37,6 +38,7 @@ use crate::Resolution;
 pub struct Summarizer {
     signal: Signal,
     keep_since: Nanos,
+    with_timeline: bool,
     /// By the start of the day.
     days: BTreeMap<Nanos, BTreeMap<String, ServiceRows>>,
     scratch: Scratch,
@@ -48,6 +50,7 @@ impl Summarizer {
         Self {
             signal,
             keep_since,
+            with_timeline: false,
             days: BTreeMap::new(),
             scratch: Scratch::default(),
         }
@@ -62,6 +65,14 @@ impl Summarizer {
             |_| true,
             |rows| self.add(rows, &|_| true, &mut |_| {}),
         )
+    }
+
+    /// If it is to, it writes a [timeline](crate::timeline) beside each summary that counts by ten seconds.
+    #[must_use]
+    pub fn writing_timeline(mut self, is_to: bool) -> Self {
+        assert!(self.days.is_empty(), "it has rows without their times");
+        self.with_timeline = is_to;
+        self
     }
 
     fn columns(&self) -> &'static [Fixed] {
@@ -107,7 +118,8 @@ impl Summarizer {
                 .or_default();
             let same = || rows.next_if(|&row| row.service() == service && place(row) == day);
             let before = counted.memory_bytes();
-            counted.add(self.signal, std::iter::from_fn(same), &mut self.scratch);
+            let same = std::iter::from_fn(same);
+            counted.add(self.signal, same, self.with_timeline, &mut self.scratch);
             grown += counted.memory_bytes() - before;
         }
     }

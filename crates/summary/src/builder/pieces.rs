@@ -12,7 +12,7 @@ use bytes::Bytes;
 use stratum_format::{EncodedFile, FormatError, rows_by_service, sample_times, visit_by_service};
 use stratum_model::{Entry, Nanos, SECOND};
 
-use super::{Drafts, Summarizer, worth};
+use super::{DayDraft, Drafts, Summarizer, worth};
 use crate::Resolution;
 
 /// A piece of fewer is done in half a second.
@@ -35,6 +35,8 @@ pub struct SummaryOptions<'a> {
     pub keep_since: Nanos,
     /// How fast the store takes rows of the same times, if that is known.
     pub rows_per_second: f64,
+    /// As for [`Summarizer::writing_timeline`].
+    pub with_timeline: bool,
     /// About the most that it takes. With less it makes more summaries.
     pub memory_bytes: u64,
     /// About how many tasks it makes at most.
@@ -60,7 +62,9 @@ pub fn summarize(
         .into_iter()
         .zip(&mut outcomes)
         .map(|(piece, outcome)| -> Task {
-            Box::new(move || *outcome = Some(piece.count(keep_since, finest, memory_bytes)))
+            let summarizer = Summarizer::new(inputs[0].0.signal, keep_since)
+                .writing_timeline(options.with_timeline);
+            Box::new(move || *outcome = Some(piece.count(summarizer, finest, memory_bytes)))
         });
     (options.run)(tasks.collect());
     let (mut summaries, mut drafts) = (Vec::new(), Vec::new());
@@ -128,12 +132,11 @@ impl Piece<'_> {
     /// Returns the summaries that it had to write, and the drafts of the rest.
     fn count(
         self,
-        keep_since: Nanos,
+        mut summarizer: Summarizer,
         finest: Option<Resolution>,
         memory_bytes: usize,
     ) -> Result<(Vec<EncodedFile>, Drafts), FormatError> {
-        let signal = self.files[0].0.signal;
-        let (mut summarizer, mut written) = (Summarizer::new(signal, keep_since), Vec::new());
+        let (signal, mut written) = (summarizer.signal, Vec::new());
         let mut drafts = Drafts::new(signal, finest);
         for services in self.passes(memory_bytes) {
             let names = &*services[0].0..=&*services[services.len() - 1].0;
@@ -164,6 +167,7 @@ impl Piece<'_> {
             )?;
         }
         summarizer.draft_before(None, &mut drafts);
+        drafts.days.values_mut().for_each(DayDraft::end_section);
         Ok((written, drafts))
     }
 
@@ -226,6 +230,7 @@ mod tests {
         let options = SummaryOptions {
             keep_since: 0,
             rows_per_second: 1e6,
+            with_timeline: false,
             memory_bytes,
             threads,
             run: &|tasks| {

@@ -22,6 +22,8 @@ pub(super) const STEP_BYTES: usize = 4 << 20;
 #[derive(Default)]
 pub(super) struct ServiceRows {
     pub rows: Vec<RowCode>,
+    /// Those of the rows, if they are to be in a timeline.
+    pub times: Vec<Nanos>,
     pub fields: Vec<FieldValues>,
     field_numbers: HashMap<Field, u32, RandomState>,
     /// What the names and values of `fields` will take.
@@ -74,6 +76,7 @@ impl ServiceRows {
         &mut self,
         signal: Signal,
         rows: impl Iterator<Item = Row<'a>>,
+        keeps_times: bool,
         scratch: &mut Scratch,
     ) {
         let own_columns = if signal == Signal::Spans {
@@ -131,6 +134,7 @@ impl ServiceRows {
                 _ => seconds.push((row.time() / SECOND, 1)),
             }
             self.rows.push(code);
+            self.times.extend(keeps_times.then(|| row.time()));
             stratum_memory::job::checkpoint();
             if self.memory_bytes() >= bytes_max {
                 break;
@@ -236,6 +240,7 @@ impl ServiceRows {
             + (self.rows.len() * BYTES_PER_ROW).max(pairs * BYTES_PER_PAIR)
             + self.templates.items().len() * BYTES_PER_TEMPLATE_BYTE
             + self.field_bytes
+            + size_of_val(&self.times[..])
     }
 
     /// Each second that has rows, and how many.

@@ -94,15 +94,16 @@ impl SummaryScan {
         (opening.buffer_unordered(OBJECTS_AT_ONCE_MAX).try_collect()).await
     }
 
-    /// All that the `parts` have of the request's terms.
+    /// All that the `parts` have of the `terms`.
     pub(super) async fn read_terms(
         &self,
+        terms: &[Term],
         tile: Tile,
         parts: &[Arc<Entry>],
         grouping: Grouping<'_>,
         memory: &MemoryReservation,
     ) -> Result<Counted> {
-        let terms = Vec::from_iter(&self.plan.terms);
+        let terms = Vec::from_iter(terms);
         let all = Counting::new(tile, &terms, grouping, memory);
         let are_small = !(grouping.by_service && grouping.by_period)
             || (grouping.services).is_some_and(|it| it.len() <= SERVICES_IN_PIECES_MAX.get());

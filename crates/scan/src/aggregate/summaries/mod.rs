@@ -22,6 +22,8 @@ mod shapes;
 mod sums;
 mod task;
 mod terms;
+mod timeline_cells;
+mod timelines;
 
 use std::{
     hash::Hash,

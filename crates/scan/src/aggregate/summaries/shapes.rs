@@ -52,16 +52,16 @@ pub(super) struct Shape {
 
 /// The rows of all the segments so far.
 #[derive(Default)]
-struct Shapes {
-    services: Numbered<Arc<str>>,
-    shapes: Numbered<Shape>,
+pub(super) struct Shapes {
+    pub services: Numbered<Arc<str>>,
+    pub shapes: Numbered<Shape>,
     /// By shape.
-    rows: Vec<i64>,
+    pub rows: Vec<i64>,
     /// Likewise, if the output has percentiles. Kept beside the shapes, they need not be judged.
-    durations: Option<Histograms>,
-    bodies: Numbered<Content>,
+    pub durations: Option<Histograms>,
+    pub bodies: Numbered<Content>,
     /// Each has a value for each of the query's fields.
-    values: Numbered<Vec<FieldValue>>,
+    pub values: Numbered<Vec<FieldValue>>,
 }
 
 /// Values without repeats.
@@ -129,7 +129,7 @@ impl Shapes {
         }
     }
 
-    fn memory_bytes(&self) -> usize {
+    pub fn memory_bytes(&self) -> usize {
         self.rows.len() * BYTES_PER_SHAPE
             + self.durations.as_ref().map_or(0, Histograms::memory_bytes)
             + (self.values.values.len() + 2 * self.bodies.values.len()) * 256
@@ -203,6 +203,24 @@ impl SummaryScan {
 
     /// The shapes that pass, in the periods that are decided, and the periods that are not.
     fn judge_shapes(&self, tile: Tile, all: &Shapes) -> Result<(Weighted, Pending)> {
+        let (mut rows, verdicts) = self.judge_each(all)?;
+        let (services, each) = (&all.services.values, all.shapes.values.iter().zip(verdicts));
+        let mut undecided = vec![Periods::default(); services.len()];
+        for (shape, _) in each.clone().filter(|it| it.1.is_none()) {
+            undecided[shape.service as usize].insert(tile.period_of(shape.time));
+        }
+        let is_settled = |(shape, verdict): (&Shape, Option<bool>)| {
+            let undecided = undecided[shape.service as usize];
+            Some(verdict == Some(true) && !undecided.contains(tile.period_of(shape.time)))
+        };
+        rows.keep(&each.map(is_settled).collect())?;
+        let mut pending = Pending::default();
+        (services.iter().zip(undecided)).for_each(|(name, periods)| pending.add(name, periods));
+        Ok((rows, pending))
+    }
+
+    /// The shapes as rows, and whether each passes. `None` if it may, or if its output is not known.
+    pub(super) fn judge_each(&self, all: &Shapes) -> Result<(Weighted, Vec<Option<bool>>)> {
         let shapes = &all.shapes.values;
         let (services, values) = (&all.services.values, &all.values.values);
         let mut columns = self.columns_of(services, shapes, values)?;
@@ -215,7 +233,7 @@ impl SummaryScan {
         let mut rows = Weighted::new(columns, all.rows.iter().copied());
         rows.durations = all.durations.as_ref().map(Histograms::states);
         let of_fields = self.judge_fields(&mut rows, shapes, values)?;
-        let (mut passing, mut undecided) = (Vec::new(), vec![Periods::default(); services.len()]);
+        let mut verdicts = Vec::new();
         for (row, shape) in shapes.iter().enumerate() {
             let body = &all.bodies.values[shape.body as usize];
             let truth = self
@@ -240,22 +258,10 @@ impl SummaryScan {
             let has_output = self.plan.output_fields.iter().all(is_shown)
                 && body.pattern != Some(FieldValue::Unknown)
                 && (!self.plan.outputs_durations || shape.bucket.middle().is_some());
-            let (period, passes) = (
-                tile.period_of(shape.time),
-                truth == Truth::TRUE && has_output,
-            );
-            passing.push(passes.then_some((shape.service as usize, period)));
-            if truth.may_pass() && !passes {
-                undecided[shape.service as usize].insert(period);
-            }
+            let passes = truth == Truth::TRUE && has_output;
+            verdicts.push((passes || !truth.may_pass()).then_some(passes));
         }
-        let is_settled = |place: &Option<(usize, usize)>| {
-            Some(place.is_some_and(|(service, period)| !undecided[service].contains(period)))
-        };
-        rows.keep(&passing.iter().map(is_settled).collect())?;
-        let mut pending = Pending::default();
-        (services.iter().zip(undecided)).for_each(|(name, periods)| pending.add(name, periods));
-        Ok((rows, pending))
+        Ok((rows, verdicts))
     }
 
     /// For each leaf that tests fields, its truth for each shape. `rows` are the shapes' columns.

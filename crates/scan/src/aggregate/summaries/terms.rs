@@ -57,7 +57,9 @@ impl SummaryScan {
         grouping: Grouping<'_>,
     ) -> Result<Option<Step>> {
         let memory = self.scan.query.reserve("the counts of terms");
-        let Counted { counts, gaps } = self.read_terms(tile, parts, grouping, &memory).await?;
+        let Counted { counts, gaps } = self
+            .read_terms(&self.plan.terms, tile, parts, grouping, &memory)
+            .await?;
         let (mut open, services) = (Open::default(), grouping.services);
         for gap in gaps {
             let periods = tile.periods_lacking(&gap);

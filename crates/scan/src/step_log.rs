@@ -1,6 +1,6 @@
 //! Each step of a scan as it ends, for whoever asks where a query's round trips went.
 //!
-//! It is logged under `STRATUM_LOG=stratum_scan::timeline=debug`, and has none of the values that were sought.
+//! It is logged under `STRATUM_LOG=stratum_scan::step_log=debug`, and has none of the values that were sought.
 
 use std::{fmt, sync::Arc};
 
