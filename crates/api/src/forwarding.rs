@@ -9,8 +9,6 @@
 //! that is better off, or runs here after all. A reply that has begun can only break off.
 //! Wherever it starts again, the time that it has spent is taken off its timeout.
 
-pub mod affinity;
-
 use std::{io, time::Duration};
 
 use axum::{

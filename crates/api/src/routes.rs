@@ -84,10 +84,6 @@ fn http_layers(routes: Router<AppState>, node: AppState) -> Router {
         .route_layer(middleware::from_fn(progressive::answer_in_lines))
         .route_layer(middleware::from_fn_with_state(
             node.clone(),
-            forwarding::affinity::pass_to_home_if_busy,
-        ))
-        .route_layer(middleware::from_fn_with_state(
-            node.clone(),
             forwarding::pass_on_if_outdone,
         ))
         .route_layer(middleware::from_fn_with_state(

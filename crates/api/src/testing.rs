@@ -84,6 +84,7 @@ pub fn governed_node(
         memory: stratum_query::Budgets::of(query_bytes),
         cores: 4,
         large_queries: None,
+        standing_bytes: stratum_query::STANDING_BYTES,
         large_query_cpu: stratum_query::LARGE_QUERY_CPU,
         cache_bytes: 0,
         window_bytes: 0,

@@ -10,7 +10,8 @@
 //!    needs no snapshot.
 //!
 //! The newest files go another way, to the nodes that hold them in memory (`window_calls`). So do
-//! the large segments of summaries, each to its home (`segment_calls`).
+//! the large segments of summaries, each to its home (`segment_calls`). A request that recurs goes to its
+//! home whole (`whole_scans`).
 //!
 //! journal/fan-out.md has the reasons and the numbers.
 //!
@@ -25,6 +26,7 @@ mod remote_tasks;
 mod scatter;
 mod schedule;
 mod segment_calls;
+mod whole_scans;
 mod window_calls;
 pub mod wire;
 
@@ -32,4 +34,5 @@ pub use self::{
     homes::{HERE, Homes},
     peers::QueryPeers,
     remote_tasks::RemoteTasks,
+    whole_scans::WholeScans,
 };

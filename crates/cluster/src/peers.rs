@@ -35,6 +35,8 @@ pub struct QueryPeers {
     pub(crate) above_bytes: usize,
     /// The least that a peer is waited for.
     pub(crate) timeout: Duration,
+    /// A home makes calls of its own for each of these, so they must never take all of a lane's.
+    pub(crate) whole_scans: Semaphore,
     members: Mutex<Members>,
 }
 
@@ -86,6 +88,7 @@ impl QueryPeers {
             lanes: [(); 2].map(lane),
             above_bytes,
             timeout,
+            whole_scans: Semaphore::new(CALLS_MAX / 2),
             members: Mutex::default(),
         }
     }

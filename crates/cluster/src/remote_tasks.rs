@@ -22,8 +22,11 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::wire::{
-    Done, PATH, PROBE_PATH, REPLY_BYTES_MAX, Refusal, RuntimeFilter, Task, TaskReply, Yield,
+use crate::{
+    WholeScans,
+    wire::{
+        Done, PATH, PROBE_PATH, REPLY_BYTES_MAX, Refusal, RuntimeFilter, Task, TaskReply, Yield,
+    },
 };
 
 /// The longest request and the largest task fit many times.
@@ -38,6 +41,7 @@ pub struct RemoteTasks {
     resources: Arc<Resources>,
     present: Present<RemoteScan>,
     runtime_filters: Cache<Digest, Arc<TraceBloom>>,
+    whole_scans: Option<Arc<dyn WholeScans>>,
 }
 
 /// The scans that have a task here now, by their tenant and their request.
@@ -51,7 +55,11 @@ struct RemoteScan {
 
 impl RemoteTasks {
     /// It keeps `runtime_filter_bytes` of the traces of other nodes' joins.
-    pub fn new(resources: Arc<Resources>, runtime_filter_bytes: usize) -> Self {
+    pub fn new(
+        resources: Arc<Resources>,
+        runtime_filter_bytes: usize,
+        whole_scans: Option<Arc<dyn WholeScans>>,
+    ) -> Self {
         let runtime_filters = CacheBuilder::new(runtime_filter_bytes).with_shards(1);
         let runtime_filters = runtime_filters
             .with_weighter(|_: &Digest, traces: &Arc<TraceBloom>| {
@@ -62,6 +70,7 @@ impl RemoteTasks {
             resources,
             present: Present(Mutex::default()),
             runtime_filters,
+            whole_scans,
         }
     }
 
@@ -91,6 +100,11 @@ impl RemoteTasks {
     }
 
     async fn read(&self, task: Task, deadline: Instant, interrupt: Interrupt) -> TaskReply {
+        match (task.snapshot, self.whole_scans.clone()) {
+            (Some(snapshot), Some(home)) => return home.answer(task, snapshot, interrupt).await,
+            (Some(_), None) => return TaskReply::declining(),
+            (None, _) => {}
+        }
         let traces = match task
             .runtime_filter
             .as_ref()
@@ -109,9 +123,7 @@ impl RemoteTasks {
                 account: self.resources.scheduler.open_account(),
                 compiled: OnceCell::new(),
             });
-        remote_scan.account.expect_in_all(task.query_cpu);
-        remote_scan.account.inherit_age(task.query_age);
-        remote_scan.account.defer(task.query_deferral);
+        task.pass_priority_to(&remote_scan.account);
         // No other node can do the window's work cheaply, so that is never refused.
         let memory = (task.window_files.is_empty()).then(|| self.admit(&remote_scan, &task));
         if let Some(None) = memory {
@@ -123,7 +135,7 @@ impl RemoteTasks {
             query_bytes,
             query_cpu: _,
             query_age: _,
-            query_deferral: _,
+            snapshot: _,
             runtime_filter: _,
             time_left: _,
             splits,

@@ -8,9 +8,10 @@ use arrow::{
     ipc::{reader::StreamDecoder, writer::StreamWriter},
 };
 use bytes::Bytes;
-use stratum_model::{ObjectName, Tenant};
+use stratum_catalog::Revision;
+use stratum_model::{ObjectName, Tenant, Version};
 use stratum_scan::{
-    Execution, FoundRow, QueryError, Result, SegmentSums, SegmentTask, Split, WindowFile,
+    Account, Execution, FoundRow, QueryError, Result, SegmentSums, SegmentTask, Split, WindowFile,
 };
 use stratum_store::Spent;
 use stratum_wire::{message, oneof};
@@ -34,8 +35,6 @@ pub struct Task {
     pub query_cpu: Duration,
     /// The more that is, the higher its priority.
     pub query_age: Duration,
-    /// So much of that does not count.
-    pub query_deferral: Duration,
     pub runtime_filter: Option<RuntimeFilter>,
     pub time_left: Duration,
     pub splits: Vec<Split>,
@@ -43,8 +42,19 @@ pub struct Task {
     pub window_files: Vec<WindowFile>,
     /// Or else segments of a summary, which it is to add up.
     pub segments: Option<Arc<SegmentTask>>,
+    /// Or else the snapshot in which it is to run the whole request.
+    pub snapshot: Option<PeerSnapshot>,
 }
-message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_left, 6 splits, 7 query_cpu, 20 query_age, 21 query_deferral, 8 window_files, 30 segments });
+// Number 21 is retired.
+message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_left, 6 splits, 7 query_cpu, 20 query_age, 8 window_files, 30 segments, 70 snapshot });
+
+/// See [`stratum_catalog::Catalog::snapshot_of_peer`].
+#[derive(Clone, Copy)]
+pub struct PeerSnapshot {
+    pub head: Revision,
+    pub version: Version,
+}
+message!(PeerSnapshot { 1 head, 2 version });
 
 impl Task {
     /// With no work yet. As it is, it only asks whether the peer is alive.
@@ -55,13 +65,19 @@ impl Task {
             query_bytes: 0,
             query_cpu: query.account.size(),
             query_age: query.account.age(),
-            query_deferral: query.account.deferral(),
             runtime_filter: None,
             time_left: query.deadline - Instant::now(),
             splits: Vec::new(),
             window_files: Vec::new(),
             segments: None,
+            snapshot: None,
         }
+    }
+
+    /// Ranks the work that is charged to `account` as its query is ranked where it was asked.
+    pub fn pass_priority_to(&self, account: &Account) {
+        account.expect_in_all(self.query_cpu);
+        account.inherit_age(self.query_age);
     }
 }
 
@@ -97,8 +113,10 @@ pub struct Done {
     pub found: Vec<FoundRow>,
     pub left: Vec<usize>,
     pub sums: Option<SegmentSums>,
+    /// Its one yield is that of the whole request. Otherwise the node keeps no results of it.
+    pub is_whole: bool,
 }
-message!(Done { 1 yields, 2 scores, 3 files_read, 4 counters, 5 found, 6 left, 30 sums });
+message!(Done { 1 yields, 2 scores, 3 files_read, 4 counters, 5 found, 6 left, 30 sums, 70 is_whole });
 
 /// Why a peer did not read a task.
 #[derive(Debug)]
@@ -112,7 +130,8 @@ pub enum Refusal {
 oneof!(Refusal { 1 Busy, 2 Bulky, 3 Failed(reason) });
 
 impl Refusal {
-    pub(crate) fn of(error: QueryError) -> Self {
+    /// Of a task that has failed.
+    pub fn of(error: QueryError) -> Self {
         match error {
             QueryError::Overloaded(_) => Self::Busy,
             QueryError::TooLarge(_) | QueryError::NoRoomToSpill => Self::Bulky,
@@ -148,6 +167,14 @@ impl Yield {
 }
 
 impl TaskReply {
+    /// To a task with a snapshot. A node that does not know such tasks finds nothing to do, and says the same.
+    pub fn declining() -> Self {
+        Self {
+            outcome: Ok(Done::default()),
+            ..Self::refusing(Refusal::Busy)
+        }
+    }
+
     pub fn refusing(refusal: Refusal) -> Self {
         Self {
             outcome: Err(refusal),

@@ -9,10 +9,11 @@
 //! So a request can be run for anybody without a sandbox, and an index or a rollup can tell by
 //! looking at it whether it can answer.
 //!
-//! Two things are decided here, as functions of the request:
+//! These are decided here, as functions of the request:
 //!
 //! - [`Sources`]: which part of the answer comes from rollups or summaries, and which from rows.
 //! - [`Condition`]: what a matching row must have, by which indexes and footers rule rows out.
+//! - [`standing`]: whether an earlier result of it may be topped up.
 
 mod condition;
 mod estimate;
@@ -25,6 +26,7 @@ mod selector;
 mod slices;
 mod sources;
 mod sql_text;
+pub mod standing;
 pub mod summaries;
 pub mod table;
 mod wire;

@@ -24,8 +24,6 @@ use crate::{reply_budget::ReplyBudget, reruns::Reruns};
 /// queue grows with the node's threads, and those with its memory, up to an eighth of it. So this
 /// bound need not.
 const LARGE_STREAMS_MAX: usize = 3;
-/// A node that is running so many rounded searches or counts passes further ones to their homes.
-const KEPT_SEARCHES_MAX: usize = 2;
 /// For the bodies of all queries together. The largest fits twice.
 const BODY_BYTES_MIN: usize = 8 << 20;
 /// For writing out an answer that was ready just in time.
@@ -69,8 +67,6 @@ pub struct Queries<E = Engine> {
     pub large_streams: Arc<FairPool>,
     bodies: Arc<FairPool>,
     reruns: Arc<Reruns>,
-    /// See `forwarding::affinity`.
-    pub kept_searches: Arc<tokio::sync::Semaphore>,
     /// Jaeger's dependencies may be estimated, unless a request says otherwise.
     pub samples_dependencies: bool,
     runtime: Handle,
@@ -82,7 +78,6 @@ impl Queries<NodeEngine> {
     pub fn new(engine: NodeEngine, runtime: Handle, reply_bytes: usize) -> Self {
         Self {
             reruns: Reruns::new(engine.clone()).into(),
-            kept_searches: tokio::sync::Semaphore::new(KEPT_SEARCHES_MAX).into(),
             engine,
             tenant: Tenant::default(),
             replies: ReplyBudget::new(reply_bytes),
@@ -110,7 +105,6 @@ impl Queries<NodeEngine> {
             large_streams: own.large_streams,
             bodies: own.bodies,
             reruns: own.reruns,
-            kept_searches: own.kept_searches,
             samples_dependencies: own.samples_dependencies,
             runtime: own.runtime,
         }

@@ -25,7 +25,7 @@ use tokio::{runtime::Handle, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::answering::Answering;
-pub use self::config::{Budgets, Config, LARGE_QUERY_CPU};
+pub use self::config::{Budgets, Config, LARGE_QUERY_CPU, STANDING_BYTES};
 use crate::{
     interest::Interest,
     newest, prefetch,
@@ -33,14 +33,13 @@ use crate::{
     progress::Watch,
     session::{Scanner, Scans, Session, Table, answer_bytes_max},
     slow_log::RequestLog,
+    standing::{Results, Standing},
     traces::{self, Oversized, Trace, TraceSearch, TraceSummary},
 };
 
 mod answering;
 mod config;
 pub mod purge;
-mod repeats;
-mod sharing;
 mod sizes;
 
 /// Queries that run or wait. 200 dashboards of nine panels, opened together, must fit.
@@ -129,8 +128,6 @@ pub struct Asker {
     stale_snapshot: Option<Arc<OnceLock<SnapshotNumber>>>,
     reliance_on_now: Option<Arc<OnceLock<Reliance>>>,
     log: Option<Arc<RequestLog>>,
-    /// Only of a search that others are likely to make too.
-    run: Option<repeats::Run>,
 }
 
 struct Inner {
@@ -143,8 +140,8 @@ struct Inner {
     /// its traces by id each count as a tenant, so that none can keep out the others.
     admitted: Arc<FairPool>,
     running: Arc<FairSemaphore>,
-    groups: sharing::Groups<Table>,
-    repeats: repeats::Repeats,
+    /// `None` if this node keeps no results.
+    standing: Option<Arc<Standing>>,
     _prefetch: AbortOnDropHandle<()>,
     _window: AbortOnDropHandle<()>,
     _relief: AbortOnDropHandle<()>,
@@ -264,6 +261,9 @@ impl NodeEngine {
             cores: config.cores,
         };
         let resources = Arc::new(resources);
+        let places = (pool_bytes / BYTES_PER_RUNNING_QUERY).max(8);
+        let standing = Results::new(&catalog, &resources, config.standing_bytes)
+            .map(|results| Standing::new(results, &peers, &interest, places));
         Self(
             Arc::new(Inner {
                 _prefetch: AbortOnDropHandle::new(tokio::spawn(prefetch::follow(
@@ -295,10 +295,9 @@ impl NodeEngine {
                 catalog,
                 slow_query: config.slow_query,
                 runtime_filter_bytes: pool_bytes / 14,
-                groups: Default::default(),
-                repeats: Default::default(),
+                standing,
                 admitted: FairPool::new(QUERIES_MAX),
-                running: FairSemaphore::new((pool_bytes / BYTES_PER_RUNNING_QUERY).max(8)),
+                running: FairSemaphore::new(places),
             }),
             (),
         )
@@ -314,7 +313,6 @@ impl NodeEngine {
             stale_snapshot: Some(Arc::default()),
             reliance_on_now: Some(Arc::default()),
             log: Some(RequestLog::begin()),
-            run: None,
         };
         Engine(self.0.clone(), asker)
     }
@@ -353,7 +351,8 @@ impl<A: Clone + Send + Sync + 'static> Engine<A> {
     /// By which peers have this node read parts of their scans and take part in their shuffles, on
     /// `runtime`. They check nobody themselves.
     pub fn peer_routes(&self, runtime: Handle) -> axum::Router {
-        let tasks = RemoteTasks::new(self.0.resources.clone(), self.0.runtime_filter_bytes);
+        let home = (self.0.standing.as_ref()).map(|it| it.home.clone() as _);
+        let tasks = RemoteTasks::new(self.0.resources.clone(), self.0.runtime_filter_bytes, home);
         // Tasks may wait for the window's follower, which ends with the engine.
         let routes = (tasks.routes(runtime.clone())).layer(axum::Extension(self.clone()));
         let SqlRunner::Workers(pool) = &self.0.sql else {
@@ -387,11 +386,6 @@ impl<A: Clone + Send + Sync + 'static> Engine<A> {
             row_filter: None,
         };
         Ok((query, Arc::new(session)))
-    }
-
-    /// The address of the other query node that is the home of `key`, unless that is this node or has just failed.
-    pub fn home_of(&self, key: &[u8]) -> Option<Arc<str>> {
-        self.0.peers.home_of(key)
     }
 }
 

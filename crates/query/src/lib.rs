@@ -1,8 +1,8 @@
 //! The way in for every query: admits it, fixes its snapshot and deadline, and accounts for it.
 //!
 //! A query is a [`stratum_plan::ScanRequest`], a call of Jaeger's API (`traces`), or SQL. The last
-//! two become requests in their turn, and a `session` runs each of those as a scan. While
-//! they run, `progress` can tell the answer so far.
+//! two become requests in their turn, and a `session` runs each of those as a scan, or tops up
+//! a `standing` result. While they run, `progress` can tell the answer so far.
 
 mod engine;
 mod interest;
@@ -12,6 +12,7 @@ mod present;
 mod progress;
 mod session;
 mod slow_log;
+mod standing;
 #[cfg(test)]
 mod tests;
 mod traces;
@@ -19,8 +20,8 @@ mod visible;
 
 pub use engine::purge::{Matches, SampledRow};
 pub use engine::{
-    Answer, Budgets, Config, Engine, LARGE_QUERY_CPU, NodeEngine, QueryOptions, SqlRequest,
-    TIMEOUT_DEFAULT,
+    Answer, Budgets, Config, Engine, LARGE_QUERY_CPU, NodeEngine, QueryOptions, STANDING_BYTES,
+    SqlRequest, TIMEOUT_DEFAULT,
 };
 pub use progress::{Progress, Watch};
 pub use session::{SCAN_ADVICE, Scanner, Table};

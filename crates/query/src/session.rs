@@ -20,10 +20,10 @@ use stratum_scan::{
     pick_rows,
 };
 use stratum_sql::Host;
-use stratum_telemetry::span;
 
 use crate::{
     progress::RecordedQuery,
+    standing::Standing,
     visible::{self, Piecewise},
 };
 
@@ -56,6 +56,8 @@ pub(crate) struct Session {
 /// What becomes of a request.
 pub(crate) enum Scans {
     Run,
+    /// It is run, unless it recurs and an earlier result can be topped up.
+    Standing(Arc<Standing>),
     /// It is run, and its partial results are kept here too.
     Record(Arc<RecordedQuery>),
     /// It gets those that were kept.
@@ -97,7 +99,9 @@ impl Session {
             row_filter: self.row_filter.clone(),
         };
         let partial_results = match &self.scans {
-            Scans::Run => unwatched().scan_each(&whole, pieces(Scanner(unwatched())), |_| {}),
+            Scans::Run | Scans::Standing(_) => {
+                unwatched().scan_each(&whole, pieces(Scanner(unwatched())), |_| {})
+            }
             Scans::Record(recorded) => {
                 let (watcher, pieces) = (recorded.clone(), pieces(Scanner(unwatched())));
                 let report = move |share| watcher.set_share_of_range(share);
@@ -151,52 +155,36 @@ impl Session {
         .boxed()
     }
 
-    /// The only way to a [`Scan`]: all that `read` gives of each of the request's [pieces](visible).
+    /// As [`visible::run`], of the rows that may be seen.
     pub fn run<T: Piecewise>(
         &self,
         request: ScanRequest,
         counters: Arc<Counters>,
         read: impl Fn(&Scan) -> BoxStream<'static, Result<T>>,
     ) -> BoxStream<'static, Result<T>> {
-        // What a scan skips would tell of the rows that may not be seen.
-        let counters = if self.row_filter.is_some() {
-            Arc::default()
-        } else {
-            counters
-        };
-        let (query, first_by_time) = (&self.query, request.first_by_time());
-        let start = |visible::Piece {
-                         request,
-                         trusts_counts,
-                     }| {
-            let times = request.times;
-            let mut scan = Scan::new(query.clone(), request, counters.clone())?;
-            scan.trusts_counts = trusts_counts;
-            Ok((times, read(&scan)))
-        };
-        if request.times.min < query.snapshot.all_shown_from() && !request.times.is_empty() {
-            query.note_hidden(request.signal, request.times);
-        }
-        let pieces = visible::pieces(&query.snapshot, &query.tenant, self.narrowed(request));
-        match pieces.into_iter().map(start).collect() {
-            Ok(scans) => visible::joined(scans, first_by_time),
-            Err(error) => stream::iter([Err(error)]).boxed(),
-        }
+        visible::run(
+            &self.query,
+            self.filtered(request),
+            self.shown(counters),
+            read,
+        )
     }
 
-    /// The request for the rows that may be seen, and without the members of lists and maps that this
-    /// snapshot cannot have. Peers get it so, and must not narrow it themselves: they may be reading for
-    /// another snapshot than their own.
-    fn narrowed(&self, mut request: ScanRequest) -> ScanRequest {
-        request.joined_to = (request.joined_to).map(|other| self.narrowed(*other).into());
+    /// The request for the rows that may be seen.
+    fn filtered(&self, mut request: ScanRequest) -> ScanRequest {
+        request.joined_to = (request.joined_to).map(|other| self.filtered(*other).into());
         if let Some(row_filter) = self.row_filter.as_deref() {
             request.predicate = Predicate::all([request.predicate, row_filter.clone()]);
         }
-        let Execution {
-            snapshot, tenant, ..
-        } = &*self.query;
-        let (signal, times) = (request.signal, request.times);
-        request.without_absent_members(|key| snapshot.may_nest(tenant, signal, times, key))
+        request
+    }
+
+    /// Under a row filter, what a scan skips would tell of the rows that may not be seen.
+    fn shown(&self, counters: Arc<Counters>) -> Arc<Counters> {
+        match self.row_filter {
+            Some(_) => Arc::default(),
+            None => counters,
+        }
     }
 
     pub fn answer_bytes_max(&self) -> usize {
@@ -256,29 +244,6 @@ impl Session {
     }
 }
 
-/// If the query is traced, the scan is a span, which ends with what `EXPLAIN ANALYZE` would show.
-fn traced(
-    scan: &Scan,
-    mut batches: BoxStream<'static, Result<RecordBatch>>,
-) -> BoxStream<'static, Result<RecordBatch>> {
-    let span = span!(
-        "scan",
-        request = crate::slow_log::without_literals(&scan.request.to_string())
-    );
-    if span.is_disabled() {
-        return batches;
-    }
-    let counters = scan.counters.clone();
-    let traced = stream::poll_fn(move |context| {
-        let next = span.in_scope(|| batches.poll_next_unpin(context));
-        if matches!(next, Poll::Ready(None)) {
-            stratum_telemetry::add_counts(&span, counters.counts());
-        }
-        next
-    });
-    traced.boxed()
-}
-
 impl Host for Session {
     fn needs_every_row(&self) {
         self.query.forbid_partial();
@@ -289,10 +254,17 @@ impl Host for Session {
         request: ScanRequest,
         counters: Arc<Counters>,
     ) -> BoxStream<'static, Result<RecordBatch>> {
-        let run = |request| self.run(request, counters, |it| traced(it, it.partial_results()));
+        let (query, counters) = (&self.query, self.shown(counters));
         match &self.scans {
-            Scans::Run => run(request),
-            Scans::Record(recorded) => recorded.keep(request.clone(), run(request)),
+            Scans::Run => visible::partial_results(query, self.filtered(request), counters),
+            Scans::Standing(standing) => {
+                standing.partial_results(query, self.filtered(request), counters)
+            }
+            Scans::Record(recorded) => {
+                let results =
+                    visible::partial_results(query, self.filtered(request.clone()), counters);
+                recorded.keep(request, results)
+            }
             Scans::Replay(recorded) => recorded.replay(&request),
         }
     }

@@ -118,7 +118,6 @@ impl<'a> Stopwatch<'a> {
         let on_peers = on_peers.filter(|it| !it.cpu.is_zero());
         let expected = query.map(|it| it.account.size());
         let is_large = query.is_some_and(|it| it.account.is_large());
-        let deferral = (query.map(|it| it.account.deferral())).filter(|it| !it.is_zero());
         let steps = query.map(|it| it.steps().to_string());
         Box::new(move |request, request_time| {
             tracing::warn!(
@@ -136,7 +135,6 @@ impl<'a> Stopwatch<'a> {
                 peers_cpu_ms = on_peers.as_ref().map(|it| millis(it.cpu)),
                 expected_cpu_ms = expected.map(millis),
                 large = is_large.then_some(true),
-                deferred_ms = deferral.map(millis),
                 longest_poll_ms = millis(spent.longest_poll),
                 waits = spent.to_string(),
                 waits_on_peers = on_peers.as_ref().map(|it| it.to_string()),

@@ -25,20 +25,92 @@ use itertools::Itertools;
 use stratum_catalog::Snapshot;
 use stratum_model::{Expiry, Kind, Nanos, Region, Selector, Tenant, TimeRange};
 use stratum_plan::{Fixed, Predicate, ScanRequest};
-use stratum_scan::Result;
+use stratum_scan::{Counters, Execution, Result, Scan};
+use stratum_telemetry::span;
 
 /// Each reads ahead as a whole scan would.
 const PIECES_AT_ONCE_MAX: usize = 16;
 
+/// See [`Scan::partial_results`].
+pub(crate) type PartialResults = BoxStream<'static, Result<RecordBatch>>;
+
+/// Those of all the request's pieces. It must have the asker's row filter.
+pub(crate) fn partial_results(
+    query: &Arc<Execution>,
+    request: ScanRequest,
+    counters: Arc<Counters>,
+) -> PartialResults {
+    run(query, request, counters, |it| {
+        traced(it, it.partial_results())
+    })
+}
+
+/// The only way to a [`Scan`]: all that `read` gives of each of the request's pieces.
+pub(crate) fn run<T: Piecewise>(
+    query: &Arc<Execution>,
+    request: ScanRequest,
+    counters: Arc<Counters>,
+    read: impl Fn(&Scan) -> BoxStream<'static, Result<T>>,
+) -> BoxStream<'static, Result<T>> {
+    let first_by_time = request.first_by_time();
+    let start = |piece: Piece| {
+        let times = piece.request.times;
+        let mut scan = Scan::new(query.clone(), piece.request, counters.clone())?;
+        scan.trusts_counts = piece.trusts_counts;
+        Ok((times, read(&scan)))
+    };
+    note_hidden(query, &request);
+    let pieces = pieces(&query.snapshot, &query.tenant, narrowed(query, request));
+    match pieces.into_iter().map(start).collect() {
+        Ok(scans) => joined(scans, first_by_time),
+        Err(error) => stream::iter([Err(error)]).boxed(),
+    }
+}
+
+/// An answer is stale if clocks disagree on the rows that are hidden from it.
+pub(crate) fn note_hidden(query: &Execution, request: &ScanRequest) {
+    if request.times.min < query.snapshot.all_shown_from() && !request.times.is_empty() {
+        query.note_hidden(request.signal, request.times);
+    }
+}
+
+/// Without the members of lists and maps that the query's snapshot cannot have. Peers' tasks get it so, and
+/// must not narrow it themselves: they may be reading for another snapshot than their own.
+fn narrowed(query: &Execution, mut request: ScanRequest) -> ScanRequest {
+    request.joined_to = (request.joined_to).map(|other| narrowed(query, *other).into());
+    let (signal, times) = (request.signal, request.times);
+    request.without_absent_members(|key| query.snapshot.may_nest(&query.tenant, signal, times, key))
+}
+
+/// If the query is traced, the scan is a span, which ends with what `EXPLAIN ANALYZE` would show.
+fn traced(scan: &Scan, mut batches: PartialResults) -> PartialResults {
+    let span = span!(
+        "scan",
+        request = crate::slow_log::without_literals(&scan.request.to_string())
+    );
+    if span.is_disabled() {
+        return batches;
+    }
+    let counters = scan.counters.clone();
+    let traced = stream::poll_fn(move |context| {
+        let next = span.in_scope(|| batches.poll_next_unpin(context));
+        if matches!(next, Poll::Ready(None)) {
+            stratum_telemetry::add_counts(&span, counters.counts());
+        }
+        next
+    });
+    traced.boxed()
+}
+
 /// Part of a request. No row is in two.
 #[derive(Debug, PartialEq)]
-pub(crate) struct Piece {
-    pub request: ScanRequest,
-    pub trusts_counts: bool,
+struct Piece {
+    request: ScanRequest,
+    trusts_counts: bool,
 }
 
 /// Oldest first.
-pub(crate) fn pieces(snapshot: &Snapshot, tenant: &Tenant, request: ScanRequest) -> Vec<Piece> {
+fn pieces(snapshot: &Snapshot, tenant: &Tenant, request: ScanRequest) -> Vec<Piece> {
     let stale = |kind| snapshot.stale_regions(tenant, request.signal, kind);
     let stale = stale(Kind::Rollup).chain(stale(Kind::Summary)).collect();
     cut(
@@ -130,7 +202,7 @@ impl<T: Send + 'static> Piecewise for (Arc<stratum_model::Entry>, T) {}
 
 /// All that the `scans` of the pieces yield. If the nearest times have all the [rows that come first](
 /// ScanRequest::first_by_time), the others are not read.
-pub(crate) fn joined<T: Piecewise>(
+fn joined<T: Piecewise>(
     mut scans: Vec<(TimeRange, BoxStream<'static, Result<T>>)>,
     first_by_time: Option<(usize, bool)>,
 ) -> BoxStream<'static, Result<T>> {

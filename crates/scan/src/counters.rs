@@ -30,6 +30,7 @@ macro_rules! counters {
 }
 
 counters! {
+    standing_results,
     rollup_blocks_read,
     rollup_cells_used,
     rollup_tiles_from_cache,
@@ -56,7 +57,6 @@ counters! {
     row_groups_from_cache,
     row_groups_read,
     row_groups_read_again,
-    row_groups_decoded_before,
     data_bytes_fetched,
     rows_selected,
     nodes_used,

@@ -5,7 +5,6 @@
 //! 2. Whenever a thread is free, it polls a task of the lowest rank, and within it of the oldest query:
 //!    finishing one by one beats all finishing last (`run_queue`). A query gains a rank each time its
 //!    age doubles (highest response ratio next), so a stream of small ones cannot starve it.
-//!    One that has been *deferred*, as a much repeated search is, starts to age only later.
 //! 3. Long work takes one of its query's CPU permits, and yields its thread between row groups.
 //! 4. Not all work yields. So the tasks of a query that turns out large move to *the back*: threads of
 //!    their own, so that those in front are free for small queries.
@@ -49,9 +48,6 @@ const AGE_AT_START: Duration = Duration::from_millis(100);
 /// Ranks up to this one, or 128 ms, go by age alone. In a burst of panels, the dearer everyday queries
 /// would otherwise wait for all the cheaper ones.
 const EVERYDAY_RANK_MAX: u32 = 2;
-/// A deferred query ages so many times more slowly, as the least of large ones does. A node may have no
-/// threads apart for those, and they must not go first.
-const DEFERRED_SLOWNESS: u32 = 32;
 /// Among large queries, one that shows its answer so far counts as this many times its size. Whoever
 /// asked has something to go on, and often moves on before the end. The others show nothing until then.
 const WATCHED_FACTOR: u32 = 4;
@@ -81,7 +77,6 @@ pub struct Account {
     began: Instant,
     /// How old it was then.
     earlier_nanos: AtomicU64,
-    deferred_nanos: AtomicU64,
     /// That of its request.
     meter: Meter,
     used_nanos: AtomicU64,
@@ -145,7 +140,6 @@ impl CpuScheduler {
             arrival: self.arrivals.fetch_add(1, Relaxed),
             began: Instant::now(),
             earlier_nanos: AtomicU64::new(0),
-            deferred_nanos: AtomicU64::new(0),
             meter: self.meter(),
             used_nanos: AtomicU64::new(0),
             expected_nanos: AtomicU64::new(0),
@@ -236,7 +230,6 @@ impl Account {
         };
         let halvings = rank.saturating_sub(EVERYDAY_RANK_MAX);
         let age = self.age_at(now) + AGE_AT_START;
-        let age = (age.saturating_sub(self.deferral())).max(age / DEFERRED_SLOWNESS);
         age.as_nanos() as u64 >> halvings
     }
 
@@ -265,18 +258,8 @@ impl Account {
             .fetch_max(earlier.as_nanos() as u64, Relaxed);
     }
 
-    /// It is ranked as if it had come so much later.
-    pub fn defer(&self, by: Duration) {
-        self.deferred_nanos.store(by.as_nanos() as u64, Relaxed);
-    }
-
-    /// By how much it has been [deferred](Self::defer).
-    pub fn deferral(&self) -> Duration {
-        Duration::from_nanos(self.deferred_nanos.load(Relaxed))
-    }
-
     /// For a part of its work that is to be ranked as a new query.
-    pub(crate) fn with_own_priority(&self) -> Arc<Self> {
+    pub fn with_own_priority(&self) -> Arc<Self> {
         self.scheduler.open_account_with(self.waits.clone())
     }
 
@@ -390,7 +373,7 @@ mod tests {
     use super::*;
 
     /// Queries are a name, a size and an age in milliseconds, the oldest first. Each has two tasks of two
-    /// steps, and all are ready together. `_` is background work, and `d` is deferred by two seconds.
+    /// steps, and all are ready together. `_` is background work.
     async fn check(queries: &[(char, u64, u64)], expected: &str) {
         let scheduler = CpuScheduler::new(1, Duration::MAX, None, Governor::unlimited());
         let (end, mut accounts) = (Instant::now() + Duration::from_mins(1), Vec::new());
@@ -398,10 +381,8 @@ mod tests {
             advance(end - Duration::from_millis(age) - Instant::now()).await;
             let account = scheduler.open_account();
             account.expect_more(Duration::from_millis(size));
-            match name {
-                '_' => account.stop_ageing(),
-                'd' => account.defer(Duration::from_secs(2)),
-                _ => {}
+            if name == '_' {
+                account.stop_ageing();
             }
             accounts.extend([(name, account.clone()), (name, account)]);
         }
@@ -431,14 +412,6 @@ mod tests {
         check(&[('L', 32_000, 4000), ('s', 1000, 0)], "LLLLssss").await;
         check(&[('L', 32_000, 20_000), ('s', 1000, 1000)], "ssssLLLL").await;
         check(&[('L', 32_000, 40_000), ('s', 1000, 1000)], "LLLLssss").await;
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_deferred_query_is_passed_only_by_those_that_came_within_its_deferral() {
-        check(&[('d', 1000, 1500), ('q', 1000, 0)], "qqqqdddd").await;
-        check(&[('d', 1000, 9500), ('q', 1000, 8000)], "qqqqdddd").await;
-        check(&[('d', 1000, 2500), ('q', 1000, 0)], "ddddqqqq").await;
-        check(&[('L', 256_000, 0), ('d', 1000, 0)], "ddddLLLL").await;
     }
 
     #[tokio::test]

@@ -89,7 +89,8 @@ pub struct Coverage {
     pub rows_left: u64,
 }
 
-/// One query, of any number of scans.
+/// One query, of any number of scans. Clones are the same query, and share what it has cost.
+#[derive(Clone)]
 pub struct Execution {
     pub resources: Arc<Resources>,
     pub tenant: Tenant,
@@ -102,23 +103,23 @@ pub struct Execution {
     pub interrupt: Interrupt,
     pub account: Arc<Account>,
     /// What its tasks have taken on other nodes, added up.
-    pub on_peers: Mutex<Spent>,
+    pub on_peers: Arc<Mutex<Spent>>,
     /// To be replaced by that of its request, if that has several queries.
     pub regexes: Arc<RegexBudget>,
     /// For DataFusion's operators. They charge the query's memory pool, and spill to the node's disk.
     pub(crate) operators: Arc<TaskContext>,
     pub(crate) pin: Arc<Pin>,
-    has_head_start: AtomicBool,
-    needs_every_row: AtomicBool,
-    rows_searched: AtomicU64,
-    rows_left: AtomicU64,
+    has_head_start: Arc<AtomicBool>,
+    needs_every_row: Arc<AtomicBool>,
+    rows_searched: Arc<AtomicU64>,
+    rows_left: Arc<AtomicU64>,
     /// For each signal, the hull of the ranges of those of its scans that reach back to expired times.
-    hidden: Mutex<HashMap<Signal, TimeRange>>,
+    hidden: Arc<Mutex<HashMap<Signal, TimeRange>>>,
     /// Cancelled when the bucket first fails to deliver some rows.
     whole: CancellationToken,
-    files_read: Mutex<HashSet<ObjectName>>,
+    files_read: Arc<Mutex<HashSet<ObjectName>>>,
     /// Of its first scans.
-    counters: Mutex<Vec<Arc<Counters>>>,
+    counters: Arc<Mutex<Vec<Arc<Counters>>>>,
 }
 
 impl Execution {
@@ -133,25 +134,33 @@ impl Execution {
         let account = resources.scheduler.open_account();
         Self {
             regexes: Arc::default(),
-            hidden: Mutex::default(),
+            hidden: Arc::default(),
             operators: resources.memory.context(),
             pin: resources.window.pin(&snapshot),
             resources,
             tenant,
             snapshot,
             reads: account.reads(),
-            on_peers: Mutex::default(),
+            on_peers: Arc::default(),
             deadline,
             partial_at,
             interrupt: Interrupt::at(deadline),
             account,
-            has_head_start: true.into(),
-            needs_every_row: false.into(),
+            has_head_start: Arc::new(true.into()),
+            needs_every_row: Arc::default(),
             rows_searched,
             rows_left,
             whole,
             files_read,
             counters,
+        }
+    }
+
+    /// The same query, for scans of other files.
+    pub fn on(&self, snapshot: Snapshot) -> Self {
+        Self {
+            snapshot,
+            ..self.clone()
         }
     }
 
@@ -243,7 +252,8 @@ impl Execution {
         self.files_read.lock().iter().cloned().collect()
     }
 
-    pub(crate) fn count_steps_of(&self, scan: &Arc<Counters>) {
+    /// From now on the scan's counters are among its [steps](Self::steps).
+    pub fn count_steps_of(&self, scan: &Arc<Counters>) {
         let mut known = self.counters.lock();
         if known.len() < COUNTED_SCANS_MAX && !known.iter().any(|it| Arc::ptr_eq(it, scan)) {
             known.push(scan.clone());

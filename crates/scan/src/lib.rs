@@ -46,7 +46,6 @@ mod pruner;
 mod read_ahead;
 mod reducer;
 mod repairs;
-mod row_cache;
 mod run_queue;
 mod runtime_filter;
 mod scan;
@@ -65,9 +64,9 @@ use stratum_model::Threshold;
 
 pub use self::{
     aggregate::{
-        AggregateCache, STATES_VERSION, SegmentSums, SegmentTask, WIDE_INTEGER, average_function,
-        count_function, max_function, min_function, percentile_function, state_schema,
-        sum_function, thinned,
+        AggregateCache, Cached, STATES_VERSION, SegmentSums, SegmentTask, WIDE_INTEGER,
+        average_function, count_function, max_function, min_function, percentile_function,
+        state_schema, sum_function, thinned,
     },
     batch_size::{bytes_of, slices, unshared},
     counters::Counters,
@@ -83,7 +82,7 @@ pub use self::{
     kept_footers::KeptFooters,
     memory_pool::{QueryMemory, SPILL_BYTES_MAX},
     morsel::{Morsel, Step},
-    page::{Pick, equal_rows_at_end, pick_rows, row_digest},
+    page::{Pick, equal_rows_at_end, first_with_ties, pick_rows, row_digest},
     projection::compacted,
     read_ahead::{Lease, ReadAhead},
     repairs::Repairs,

@@ -15,7 +15,7 @@ use arrow::{
     array::{BooleanArray, RecordBatch, make_comparator},
     compute::{
         SortColumn, SortOptions, concat_batches, filter_record_batch, lexsort_to_indices,
-        take_record_batch,
+        sort_to_indices, take_record_batch,
     },
     datatypes::SchemaRef,
     row::{RowConverter, SortField},
@@ -60,6 +60,21 @@ pub fn equal_rows_at_end(rows: &RecordBatch) -> Result<usize> {
     let compare = comparing(rows, &last, &order)?;
     let from_end = (0..rows.num_rows()).rev();
     Ok(from_end.take_while(|&row| compare(row).is_eq()).count())
+}
+
+/// The first of `rows`, up to the request's limit, and all that tie with the last of those in its first sort key.
+pub fn first_with_ties(rows: &RecordBatch, request: &ScanRequest) -> Result<RecordBatch> {
+    let key = &request.order[..1];
+    let first = sort_to_indices(
+        rows.column(key[0].column),
+        Some(options(&key[0])),
+        request.limit,
+    )?;
+    let Some(&last) = first.values().last() else {
+        return unshared(&rows.slice(0, 0));
+    };
+    let compare = comparing(rows, &rows.slice(last as usize, 1), key)?;
+    unshared(&kept(rows, |row| compare(row).is_le())?)
 }
 
 /// The rows that `pick` wants of the request's `partial_results`, and whether others follow them.

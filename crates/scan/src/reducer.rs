@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 
 use crate::{
     Morsel, Result, Scan, Scatter, Step, aggregate::Aggregation, projection::Projection,
-    pruner::Candidate, row_cache::RowCache,
+    pruner::Candidate,
 };
 
 /// Turns each morsel into the items of a scan's stream.
@@ -62,12 +62,9 @@ impl Reducer for Batcher {
         match self {
             Self::Rows(projection) => {
                 let interrupt = morsel.scan.query.interrupt.clone();
-                let project = |rows: &mut _| projection.project(rows, &interrupt);
-                let cache = RowCache::of(&morsel.scan);
-                let produce = |candidate: &_, rows: &mut _| match (morsel.step, &cache) {
-                    (Step::List, _) => morsel.list_matches(rows),
-                    (_, Some(cache)) => cache.get_or_project(candidate, rows, project),
-                    (_, None) => project(rows),
+                let produce = |_: &_, rows: &mut _| match morsel.step {
+                    Step::List => morsel.list_matches(rows),
+                    _ => projection.project(rows, &interrupt),
                 };
                 morsel
                     .send_each(&projection.columns, results, produce)

@@ -508,6 +508,7 @@ impl Server {
             large_queries: self.background.large_queries.clone(),
             large_query_cpu: stratum_query::LARGE_QUERY_CPU,
             cache_bytes: results as usize,
+            standing_bytes: stratum_query::STANDING_BYTES,
             window_bytes: if results > 0 {
                 shares.window as usize
             } else {

@@ -1,11 +1,15 @@
 //! What this node's replica holds, for work that keeps up with it. No leader is asked, so it may be stale.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use stratum_model::{Entry, Signal, SnapshotNumber, Tenant, TimeRange, Version};
+use tokio::time::timeout;
 
 use super::Catalog;
-use crate::state::{Position, Snapshot};
+use crate::state::{Position, Revision, Snapshot};
+
+/// All nodes get a version at about the same moment. One that is further behind is not worth waiting for.
+const FEED_LAG_MAX: Duration = Duration::from_millis(200);
 
 impl Catalog {
     /// The newest that this node has. Nothing keeps its objects from being deleted.
@@ -28,6 +32,45 @@ impl Catalog {
         let after = state.head().numbering.version(after)?;
         let known = state.head().timeline.read_floor..=state.version();
         (known.contains(&after)).then(|| state.arrivals(after, state.version()).into_stale())
+    }
+
+    /// The snapshot that a peer holds, whose [head](Snapshot::head) is given. The peer's query keeps its objects
+    /// from being deleted. `None` unless this node follows the same history, and is as far.
+    pub async fn snapshot_of_peer(&self, head: Revision, version: Version) -> Option<Snapshot> {
+        let reached = self.link.context.replica.reached(head.version);
+        let state = timeout(FEED_LAG_MAX, reached).await.ok()?;
+        let known = state.head().timeline.read_floor..=head.version;
+        (state.head().epoch == head.epoch && known.contains(&version))
+            .then(|| state.snapshot_at(version))
+    }
+
+    /// Of the files that were flushed to a table after the version `after`, up to the snapshot's own: those that
+    /// overlap `times`, and the rows of them all. `None` if they may be deleted before the snapshot's own files,
+    /// or over `files_max` overlap.
+    pub fn arrivals_up_to(
+        &self,
+        snapshot: &Snapshot,
+        after: Version,
+        (tenant, signal): (&Tenant, Signal),
+        times: TimeRange,
+        files_max: usize,
+    ) -> Option<(Snapshot, u64)> {
+        let (state, version) = (snapshot.fresh_history()?, snapshot.version());
+        if after < state.head().oldest_readable(&self.link.context.settings) {
+            return None;
+        }
+        let (mut wanted, mut rows) = (Vec::new(), 0);
+        for record in state.arrived(after, version) {
+            let file = &record.entry;
+            if !file.covered && file.signal == signal && file.object.tenant == *tenant {
+                rows += file.rows;
+                wanted.extend(file.times.overlaps(times).then_some(record));
+            }
+            if wanted.len() > files_max {
+                return None;
+            }
+        }
+        Some((state.with_only(wanted, version), rows))
     }
 
     /// Files that have exactly the rows of `times` that the snapshot's covered files have: as far as can be,

@@ -107,6 +107,13 @@ impl Head {
         .tick_period()
     }
 
+    /// The oldest version that a query could name, even if the next tick is due. Its files last as long as
+    /// those of this one.
+    pub fn oldest_readable(&self, settings: &Settings) -> Version {
+        let uptime = self.uptime + settings.tick_period();
+        (self.timeline).oldest_readable(uptime, self.version, settings)
+    }
+
     pub fn id_expiry(&self, settings: &Settings) -> IdExpiry {
         let (now, length) = (self.clock.time(self.uptime), settings.id_generation());
         IdExpiry {
@@ -209,11 +216,24 @@ impl State {
     /// otherwise depend on when it asked, and a row that a longer retention brings back would be
     /// behind it for good.
     pub fn arrivals(&self, after: Version, version: Version) -> Snapshot {
+        self.with_only(self.arrived(after, version), version)
+    }
+
+    /// The records of those files.
+    pub fn arrived(&self, after: Version, version: Version) -> impl Iterator<Item = &Record> {
+        (self.records_from(Position::after(after)))
+            .filter(move |it| is_arrival(&it.entry) && after < it.added && it.added <= version)
+    }
+
+    /// A snapshot of some that have [arrived](Self::arrived) by `version`.
+    pub fn with_only<'a>(
+        &self,
+        arrived: impl IntoIterator<Item = &'a Record>,
+        version: Version,
+    ) -> Snapshot {
         let mut file_index = FileIndex::default();
-        for record in self.records_from(Position::after(after)) {
-            if is_arrival(&record.entry) && after < record.added && record.added <= version {
-                file_index.insert(record.position_while_live(), &record.entry);
-            }
+        for record in arrived {
+            file_index.insert(record.position_while_live(), &record.entry);
         }
         Snapshot {
             version,

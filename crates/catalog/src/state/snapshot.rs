@@ -6,7 +6,7 @@ use stratum_model::{Entry, Kind, Nanos, Signal, SnapshotNumber, Tenant, TimeRang
 
 use super::{
     file_index::{FileIndex, Fingerprint, Stage, Totals, day_of},
-    history::State,
+    history::{Revision, State},
     partition::Partition,
     record::Position,
     removals::Removals,
@@ -49,6 +49,16 @@ impl Snapshot {
     /// By which it can be asked for again.
     pub fn number(&self) -> SnapshotNumber {
         self.number
+    }
+
+    /// The newest revision that its node had, which tells one history from another. `None` if it is stale,
+    /// has only some of a version's files, or is of a catalog that no leader has written.
+    pub fn head(&self) -> Option<Revision> {
+        Some(self.fresh_history()?.head().revision()).filter(|it| it.epoch != 0)
+    }
+
+    pub(crate) fn fresh_history(&self) -> Option<&State> {
+        self.history.as_ref().filter(|_| !self.is_stale)
     }
 
     /// Whether the leader could not be asked, so that there may be a newer version.

@@ -25,7 +25,7 @@ use stratum_http::{access::policy::Delivery, failure::Failure};
 use stratum_memory::Meter;
 use stratum_model::{Expiry, Nanos, Signal, SnapshotNumber, TimeRange};
 use stratum_plan::{Fixed, Output, Predicate, ScanRequest};
-use stratum_query::{Answer, Engine, Pick, QueryError, QueryOptions, Stats, Table, Watch};
+use stratum_query::{Answer, Pick, QueryError, QueryOptions, Stats, Table, Watch};
 use stratum_query_http::{Queries, reply_budget::JsonReply};
 use stratum_search::{Mistake, PossibleList, Search, Steps, TIME_STEPS_MAX, format_time};
 use tokio::time::Instant;
@@ -391,13 +391,7 @@ impl SearchContext {
         };
         let (engine, request) = (&self.queries.engine, request_of(&self.search));
         if self.search.unresolved().is_none() {
-            // Exact bounds that are reckoned from now never recur.
-            let scan = if self.is_rounded {
-                Engine::shared_scan
-            } else {
-                Engine::scan
-            };
-            return scan(engine, &self.queries.tenant, request, options).await;
+            return engine.scan(&self.queries.tenant, request, options).await;
         }
         let whole = Piece {
             search: self.search.clone(),

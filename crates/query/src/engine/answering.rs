@@ -292,10 +292,6 @@ impl Admitted<'_> {
         if is_on_backup {
             query.account.unpin_reads();
         }
-        if let Some(run) = &asker.run {
-            query.account.inherit_age(run.waited);
-            (query.account).defer(inner.repeats.deferral(run).min(timeout / 4));
-        }
         if let Some(regexes) = &asker.regexes {
             query.regexes = regexes.clone();
         }
@@ -311,7 +307,7 @@ impl Admitted<'_> {
                 }
                 Scans::Record(recorded)
             }
-            _ => Scans::Run,
+            _ => inner.standing.clone().map_or(Scans::Run, Scans::Standing),
         };
         let session = Arc::new(Session {
             query: query.clone(),
@@ -332,10 +328,6 @@ impl Admitted<'_> {
             never = show => never,
             value = AssertUnwindSafe(work(session.clone())).catch_unwind() => value,
         };
-        if let Some(run) = &asker.run {
-            let cpu = query.account.used() + query.on_peers.lock().cpu;
-            inner.repeats.charge(run, cpu);
-        }
         let bug = |_| Err(QueryError::Internal("see this node's log".to_owned()));
         let mut value = value.unwrap_or_else(bug);
         if is_on_backup

@@ -8,6 +8,9 @@ use tokio::runtime::Handle;
 /// A few cores finish a smaller query within a second, if they are given to it.
 pub const LARGE_QUERY_CPU: Duration = Duration::from_millis(2500);
 
+/// A thousand wide rows, or a month of counts by service, fit several times.
+pub const STANDING_BYTES: usize = 8 << 20;
+
 /// What an engine's queries may hold.
 #[derive(Clone, Copy, Debug)]
 pub struct Budgets {
@@ -46,6 +49,9 @@ pub struct Config {
     pub large_query_cpu: Duration,
     /// For partial results, beside `memory`. 0 turns their cache off.
     pub cache_bytes: usize,
+    /// The most partial results of one request that are held, to be kept in that cache and topped up.
+    /// [`STANDING_BYTES`] suits a node. With 0 every request is run afresh.
+    pub standing_bytes: usize,
     /// For this node's share of the newest files, beside `memory`. 0 turns the window off.
     pub window_bytes: usize,
     /// A scan uses the window if its newest files have this many rows.

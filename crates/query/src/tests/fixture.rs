@@ -89,6 +89,8 @@ pub fn config() -> Config {
         large_queries: None,
         large_query_cpu: Duration::from_secs(1),
         cache_bytes: 64 << 20,
+        // Tests ask again to see what a merge or a fault has done to a scan.
+        standing_bytes: 0,
         window_bytes: 0,
         window_above_rows: 0,
         kept_footer_bytes: 0,

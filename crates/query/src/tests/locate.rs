@@ -221,27 +221,3 @@ async fn whole_rows_are_read_only_of_row_groups_that_have_one_of_the_first() {
         );
     }
 }
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_page_decodes_only_the_rows_that_no_equal_page_has() {
-    let fixture = fixture(1, 2, 500, 10 * MINUTE).await;
-    let plain = fixture.plain();
-    // The older file has the times from -10 to -5 minutes, so the first two ends cut through it.
-    for (end, is_cached) in [
-        (-8, false),
-        (-7, false),
-        (-7, true),
-        (-3, false),
-        (-2, true),
-    ] {
-        let end = fixture.time(end * MINUTE);
-        let sql = format!(
-            "SELECT time, body FROM logs WHERE time < {end} ORDER BY time DESC, body LIMIT 600"
-        );
-        let plan = fixture.lines(&format!("EXPLAIN ANALYZE {sql}")).await;
-        let cached = step(&plan.concat(), "row_groups_decoded_before");
-        assert_eq!(cached > 0, is_cached, "{sql}");
-        let expected = lines(&plain.sql(&sql).await.unwrap().collect().await.unwrap());
-        assert_eq!(fixture.lines(&sql).await, expected, "{sql}");
-    }
-}

@@ -23,6 +23,7 @@ mod removals;
 mod requests;
 mod row_filter;
 mod shortcuts;
+mod standing;
 mod summaries;
 mod thresholds;
 mod timelines;

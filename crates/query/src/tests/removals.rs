@@ -24,7 +24,7 @@ use crate::Engine;
 
 /// Its rows are summarized, but for one file of each signal. None lies between minutes 100 and 200.
 /// Only the third of the `files` that are merged has later ones.
-async fn store_with_grace(seed: u64, grace: Duration, files: usize) -> Fixture {
+pub async fn store_with_grace(seed: u64, grace: Duration, files: usize) -> Fixture {
     let (store, mut settings) = (Store::in_memory(), stratum_catalog::Config::default());
     settings.new_store.grace = grace;
     let catalog = Catalog::start(store.clone(), settings, CancellationToken::new())
@@ -265,7 +265,7 @@ fn policy(fixture: &Fixture, selector: &Selector) -> RetentionPolicy {
     }
 }
 
-async fn expire(fixture: &Fixture, plain: &SessionContext, selector: &Selector, sql: &str) {
+pub async fn expire(fixture: &Fixture, plain: &SessionContext, selector: &Selector, sql: &str) {
     fixture
         .catalog
         .set_retention_policy(policy(fixture, selector))
@@ -287,7 +287,7 @@ async fn expire(fixture: &Fixture, plain: &SessionContext, selector: &Selector, 
     }
 }
 
-async fn remove_rules(fixture: &Fixture) {
+pub async fn remove_rules(fixture: &Fixture) {
     let none = RetentionPolicy {
         rules: Vec::new(),
         ..policy(fixture, &Selector::ALL)

@@ -35,7 +35,7 @@ struct Worker {
 }
 
 /// Others wait for the work on a key until this is dropped.
-pub(super) struct Turn {
+pub struct Turn {
     _lock: OwnedMutexGuard<()>,
     /// They find the lock only as long as this lives.
     _worker: Arc<Worker>,
@@ -144,7 +144,7 @@ impl AggregateCache {
     /// Waits for whoever is working out the same key, or else has later ones wait until the result is dropped.
     /// If the first fails, or its states are not kept, the others all go ahead at once. A small query does
     /// not wait for a large one, which may not get the processor for long.
-    pub(super) async fn turn(&self, key: Digest, account: &Arc<Account>) -> Option<Turn> {
+    pub async fn turn(&self, key: Digest, account: &Arc<Account>) -> Option<Turn> {
         let worker = self.worker_of((key, account.is_large()), account);
         let first = worker.try_turn();
         while first.is_none()
@@ -162,6 +162,11 @@ impl AggregateCache {
             drop(worker.lock.lock().await);
         }
         first
+    }
+
+    /// Anything larger is not kept.
+    pub fn entry_bytes_max(&self) -> usize {
+        self.batch_bytes_max
     }
 
     pub fn empty(&self) {

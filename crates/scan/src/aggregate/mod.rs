@@ -32,7 +32,6 @@ mod widened;
 
 pub(crate) use self::{
     blocks::BlockAggregator,
-    cache::Cached,
     deduplicate::deduplicated,
     operators::Operators,
     partial::Aggregation,
@@ -41,7 +40,7 @@ pub(crate) use self::{
     summaries::{SummaryScan, Unsettled},
 };
 pub use self::{
-    cache::AggregateCache,
+    cache::{AggregateCache, Cached},
     distinct::count_function,
     extremes::{max_function, min_function},
     operators::state_schema,

@@ -1,4 +1,4 @@
-//! Equal rounded searches go to one node, and share their runs there.
+//! Equal searches go to one node, which keeps their results and tops them up.
 
 use futures::future::join_all;
 use serde_json::{Value, json};
@@ -63,22 +63,4 @@ async fn shared_answers_have_all_that_was_acked_and_outlast_their_home() {
         eventually("a fresh answer", count, |fresh| *fresh > 0).await;
         bed.cluster.nodes[paused].resume();
     }
-}
-
-#[tokio::test]
-async fn a_search_is_deferred_only_once_it_keeps_recurring() {
-    let bed = Bed::start([node("all").flag("slow-query", "0s")]).await;
-    bed.store(&numbered(now() - 60_000_000_000, 0..10)).await;
-    let deferred_after = async |query: &str, searches| {
-        let body = json!({ "query": query, "from": "now-1d", "round": true });
-        let request = bed.client(0).post("/api/v1/search/histogram").json(&body);
-        request.send().await.unwrap().error_for_status().unwrap();
-        let logged = async || bed.log(0).matches("date_bin").count();
-        eventually("it is logged", logged, |it| *it == searches).await;
-        bed.log(0).matches("deferred_ms").count()
-    };
-    for (searches, query) in (1..).zip(["one", "two", "three", "one", "", "", ""]) {
-        assert_eq!(deferred_after(query, searches).await, 0);
-    }
-    assert_eq!(deferred_after("one", 8).await, 1);
 }
