@@ -135,6 +135,7 @@ impl RemoteTasks {
             query_bytes,
             query_cpu: _,
             query_age: _,
+            is_large: _,
             snapshot: _,
             runtime_filter: _,
             time_left: _,

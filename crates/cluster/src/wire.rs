@@ -30,11 +30,12 @@ pub struct Task {
     pub tenant: Tenant,
     /// The encoded `ScanRequest`. It is the same bytes in every task of the scan.
     pub request: Bytes,
-    /// What the whole query is known to need. The more that is, the lower its priority.
+    /// What the whole query will read, and has used. The more that is, the lower its priority.
     pub query_bytes: u64,
     pub query_cpu: Duration,
     /// The more that is, the higher its priority.
     pub query_age: Duration,
+    pub is_large: bool,
     pub runtime_filter: Option<RuntimeFilter>,
     pub time_left: Duration,
     pub splits: Vec<Split>,
@@ -46,7 +47,7 @@ pub struct Task {
     pub snapshot: Option<PeerSnapshot>,
 }
 // Number 21 is retired.
-message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_left, 6 splits, 7 query_cpu, 20 query_age, 8 window_files, 30 segments, 70 snapshot });
+message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_left, 6 splits, 7 query_cpu, 20 query_age, 71 is_large, 8 window_files, 30 segments, 70 snapshot });
 
 /// See [`stratum_catalog::Catalog::snapshot_of_peer`].
 #[derive(Clone, Copy)]
@@ -65,6 +66,7 @@ impl Task {
             query_bytes: 0,
             query_cpu: query.account.size(),
             query_age: query.account.age(),
+            is_large: query.account.is_large(),
             runtime_filter: None,
             time_left: query.deadline - Instant::now(),
             splits: Vec::new(),
@@ -76,8 +78,11 @@ impl Task {
 
     /// Ranks the work that is charged to `account` as its query is ranked where it was asked.
     pub fn pass_priority_to(&self, account: &Account) {
-        account.expect_in_all(self.query_cpu);
+        account.rank_as(self.query_cpu);
         account.inherit_age(self.query_age);
+        if self.is_large {
+            account.make_large();
+        }
     }
 }
 

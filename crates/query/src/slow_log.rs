@@ -116,7 +116,6 @@ impl<'a> Stopwatch<'a> {
         let stats = query.map(|it| it.stats(elapsed)).unwrap_or_default();
         let on_peers = query.map(|it| it.on_peers.lock().clone());
         let on_peers = on_peers.filter(|it| !it.cpu.is_zero());
-        let expected = query.map(|it| it.account.size());
         let is_large = query.is_some_and(|it| it.account.is_large());
         let steps = query.map(|it| it.steps().to_string());
         Box::new(move |request, request_time| {
@@ -133,7 +132,6 @@ impl<'a> Stopwatch<'a> {
                 rounds = spent.rounds,
                 cpu_ms = millis(spent.cpu),
                 peers_cpu_ms = on_peers.as_ref().map(|it| millis(it.cpu)),
-                expected_cpu_ms = expected.map(millis),
                 large = is_large.then_some(true),
                 longest_poll_ms = millis(spent.longest_poll),
                 waits = spent.to_string(),

@@ -1,13 +1,13 @@
-//! Who gets the processor: the smallest query first, unless a larger has waited longer for its size.
+//! Who gets the processor: everyday queries before scans, and among each the one that has used least, unless
+//! another has waited longer for its size.
 //!
-//! 1. A query's *size* is the CPU time that it has used, or that the morsels it has planned are
-//!    expected to take, whichever is more. Its *rank* is the number of times that has doubled.
-//! 2. Whenever a thread is free, it polls a task of the lowest rank, and within it of the oldest query:
+//! 1. A query is *large* once it is known to be a scan ([`stratum_plan::Lane`]), or has used as much CPU time
+//!    as one. Its tasks then run in *the back*: on threads of their own, since not all work yields.
+//! 2. A query's *size* is the CPU time that it has used. Its *rank* is the number of times that has doubled.
+//! 3. Whenever a thread is free, it polls a task of the lowest rank, and within it of the oldest query:
 //!    finishing one by one beats all finishing last (`run_queue`). A query gains a rank each time its
 //!    age doubles (highest response ratio next), so a stream of small ones cannot starve it.
-//! 3. Long work takes one of its query's CPU permits, and yields its thread between row groups.
-//! 4. Not all work yields. So the tasks of a query that turns out large move to *the back*: threads of
-//!    their own, so that those in front are free for small queries.
+//! 4. Long work takes one of its query's CPU permits, and yields its thread between row groups.
 //! 5. Work that goes on for long without yielding gives up its thread (`long_poll`).
 //! 6. Each poll waits for a core that the node's writes have left, and in the back for one that the front
 //!    has left too (`stratum_cpu`).
@@ -18,7 +18,7 @@ use std::{
     future::poll_fn,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
     task::Poll,
     time::Duration,
@@ -48,9 +48,6 @@ const AGE_AT_START: Duration = Duration::from_millis(100);
 /// Ranks up to this one, or 128 ms, go by age alone. In a burst of panels, the dearer everyday queries
 /// would otherwise wait for all the cheaper ones.
 const EVERYDAY_RANK_MAX: u32 = 2;
-/// Among large queries, one that shows its answer so far counts as this many times its size. Whoever
-/// asked has something to go on, and often moves on before the end. The others show nothing until then.
-const WATCHED_FACTOR: u32 = 4;
 /// It is spent on other threads, where it cannot be measured.
 const CPU_PER_GET: Duration = Duration::from_micros(150);
 /// A thread is not offered to others sooner, since that costs some microseconds.
@@ -80,10 +77,8 @@ pub struct Account {
     /// That of its request.
     meter: Meter,
     used_nanos: AtomicU64,
-    expected_nanos: AtomicU64,
-    owes_preview: AtomicBool,
-    is_watched: AtomicBool,
-    is_background: AtomicBool,
+    /// It is ranked as if it had used this much, until it has.
+    least_nanos: AtomicU64,
     standing: Arc<Standing>,
     /// Where its time goes.
     pub waits: Arc<Waits>,
@@ -142,10 +137,7 @@ impl CpuScheduler {
             earlier_nanos: AtomicU64::new(0),
             meter: self.meter(),
             used_nanos: AtomicU64::new(0),
-            expected_nanos: AtomicU64::new(0),
-            owes_preview: false.into(),
-            is_watched: false.into(),
-            is_background: false.into(),
+            least_nanos: AtomicU64::new(0),
             standing: Arc::default(),
             waits,
             permits: Arc::new(Semaphore::new(self.cores)),
@@ -160,45 +152,25 @@ impl Account {
         Duration::from_nanos(self.used_nanos.load(Relaxed)) + of_gets
     }
 
-    /// The CPU time that it is known to need in all, by which it is ranked.
+    /// The CPU time by which it is ranked.
     pub fn size(&self) -> Duration {
-        let expected = Duration::from_nanos(self.expected_nanos.load(Relaxed));
-        let size = self.used().max(expected);
-        match size >= self.scheduler.large && self.is_watched.load(Relaxed) {
-            true => WATCHED_FACTOR * size,
-            false => size,
-        }
+        (self.used()).max(Duration::from_nanos(self.least_nanos.load(Relaxed)))
     }
 
-    /// Whoever asked is waiting for an answer so far.
-    pub fn expect_preview(&self) {
-        self.owes_preview.store(true, Relaxed);
-    }
-
-    /// Its answer so far has been shown.
-    pub fn note_preview(&self) {
-        self.owes_preview.store(false, Relaxed);
-        self.is_watched.store(true, Relaxed);
+    /// For work that is a part of something which has this [`Self::size`], such as a peer's query.
+    pub fn rank_as(&self, size: Duration) {
+        self.least_nanos.fetch_max(size.as_nanos() as u64, Relaxed);
         self.note_growth();
     }
 
-    /// It has planned this much more work.
-    pub fn expect_more(&self, work: Duration) {
-        self.expected_nanos
-            .fetch_add(work.as_nanos() as u64, Relaxed);
-        self.note_growth();
-    }
-
-    /// For a peer's query, which has this [`Self::size`] there.
-    pub fn expect_in_all(&self, size: Duration) {
-        self.expected_nanos
-            .fetch_max(size.as_nanos() as u64, Relaxed);
-        self.note_growth();
+    /// From now on it gets only what everyday queries leave.
+    pub fn make_large(&self) {
+        self.standing.is_large.store(true, Relaxed);
     }
 
     fn note_growth(&self) {
         if self.size() >= self.scheduler.large {
-            self.standing.is_large.store(true, Relaxed);
+            self.make_large();
         }
     }
 
@@ -212,8 +184,10 @@ impl Account {
         Reads::of_query(self.waits.clone(), self.standing.clone())
     }
 
+    /// For what it may hold. A large query may use little for long, because it gets little.
     pub(crate) fn rank(&self) -> u32 {
-        rank_of(self.size())
+        let least = self.is_large().then_some(self.scheduler.large);
+        rank_of(self.size().max(least.unwrap_or_default()))
     }
 
     /// Whether it gets only what other queries leave.
@@ -223,12 +197,7 @@ impl Account {
 
     /// The more, the sooner its tasks run: its age, halved for each rank.
     pub(crate) fn urgency(&self, now: Instant) -> u64 {
-        // A first answer takes little, however much is to follow.
-        let rank = match self.is_large() && self.owes_preview.load(Relaxed) {
-            true => rank_of(self.used()),
-            false => self.rank(),
-        };
-        let halvings = rank.saturating_sub(EVERYDAY_RANK_MAX);
+        let halvings = rank_of(self.size()).saturating_sub(EVERYDAY_RANK_MAX);
         let age = self.age_at(now) + AGE_AT_START;
         age.as_nanos() as u64 >> halvings
     }
@@ -239,16 +208,7 @@ impl Account {
     }
 
     fn age_at(&self, now: Instant) -> Duration {
-        match self.is_background.load(Relaxed) {
-            true => AGE_AT_START,
-            false => now - self.began + Duration::from_nanos(self.earlier_nanos.load(Relaxed)),
-        }
-    }
-
-    /// For work that keeps coming whether or not it is done. It has gained one rank and gains no more,
-    /// or every query would wait for as long as the node was behind with it.
-    pub fn stop_ageing(&self) {
-        self.is_background.store(true, Relaxed);
+        now - self.began + Duration::from_nanos(self.earlier_nanos.load(Relaxed))
     }
 
     /// For a peer's query, which has this [`Self::age`] there. It need not wait for its turn twice.
@@ -373,17 +333,14 @@ mod tests {
     use super::*;
 
     /// Queries are a name, a size and an age in milliseconds, the oldest first. Each has two tasks of two
-    /// steps, and all are ready together. `_` is background work.
+    /// steps, and all are ready together.
     async fn check(queries: &[(char, u64, u64)], expected: &str) {
         let scheduler = CpuScheduler::new(1, Duration::MAX, None, Governor::unlimited());
         let (end, mut accounts) = (Instant::now() + Duration::from_mins(1), Vec::new());
         for &(name, size, age) in queries {
             advance(end - Duration::from_millis(age) - Instant::now()).await;
             let account = scheduler.open_account();
-            account.expect_more(Duration::from_millis(size));
-            if name == '_' {
-                account.stop_ageing();
-            }
+            account.rank_as(Duration::from_millis(size));
             accounts.extend([(name, account.clone()), (name, account)]);
         }
         advance(end - Instant::now()).await;
@@ -405,8 +362,6 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_smaller_query_goes_first_unless_the_larger_is_older_for_its_size() {
         check(&[('a', 1000, 10), ('b', 1000, 0)], "aaaabbbb").await;
-        check(&[('_', 1000, 30_000), ('q', 1000, 50)], "____qqqq").await;
-        check(&[('_', 1000, 30_000), ('q', 1000, 150)], "qqqq____").await;
         check(&[('L', 32_000, 0), ('s', 1000, 0)], "ssssLLLL").await;
         check(&[('L', 32_000, 2000), ('s', 1000, 0)], "ssssLLLL").await;
         check(&[('L', 32_000, 4000), ('s', 1000, 0)], "LLLLssss").await;

@@ -1,8 +1,7 @@
 //! Keeps a scan's reads in flight: opens files, cuts their row groups into morsels, and starts as
 //! many as memory allows.
 //!
-//! Morsels are planned well ahead of being read, so that the schedulers know early how large the
-//! query is.
+//! Morsels are planned well ahead of being read, so that a scan is soon known to be one.
 
 use std::sync::Arc;
 
@@ -60,7 +59,7 @@ impl Scan {
     pub(crate) fn run<O: Reducer>(&self, output: Arc<O>) -> BoxStream<'static, Result<O::Item>> {
         let scan = self.clone();
         produce(&self.query, |results| async move {
-            let scan = scan.runtime_filtered().await?;
+            let scan = scan.runtime_filtered().await?.in_its_lane();
             let top_k = scan.top.map(|top| Arc::new(TopK::new(top)));
             let mut morsels = Morsels::new(&scan, top_k.clone(), output, results);
             scan.log_start();
@@ -169,7 +168,6 @@ pub(crate) fn open_all(
 /// The candidates of each covered file, as soon as the index has led to it.
 fn open_covered(pruner: &Pruner) -> impl Stream<Item = Result<Vec<Candidate>>> + Unpin {
     let opens_of = |indexed: Pruner| {
-        indexed.scan.query.expect_opens(indexed.files_expected());
         let (partitions, indexed) = (indexed.partitions(), Arc::new(indexed));
         stream::iter(partitions).flat_map(move |partition| {
             let indexed = indexed.clone();

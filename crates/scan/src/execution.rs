@@ -16,7 +16,7 @@ use datafusion::execution::{
 };
 use parking_lot::Mutex;
 use stratum_catalog::Snapshot;
-use stratum_model::{Kind, ObjectName, Signal, Tenant, TimeRange};
+use stratum_model::{Kind, ObjectName, Signal, Tenant, Threshold, TimeRange};
 use stratum_plan::RegexBudget;
 use stratum_store::{Reads, Spent, Store};
 use tokio::time::{Instant, sleep_until};
@@ -33,10 +33,8 @@ use crate::{
 
 /// A recursive query may have any number of scans.
 const COUNTED_SCANS_MAX: usize = 64;
-/// A small GET, and the parsing of a footer.
-const CPU_PER_OPEN: Duration = Duration::from_micros(500);
-/// Fewer footers may well be cached.
-const EXPECTED_OPENS_MIN: usize = 256;
+/// Of `Morsel::weight`. It takes about 0.6 s of CPU time.
+const SCAN_WEIGHT_MIN: Threshold<u64> = Threshold::new(100_000_000);
 
 /// What all of a node's queries share.
 pub struct Resources {
@@ -110,6 +108,7 @@ pub struct Execution {
     pub(crate) operators: Arc<TaskContext>,
     pub(crate) pin: Arc<Pin>,
     has_head_start: Arc<AtomicBool>,
+    scanned_weight: Arc<AtomicU64>,
     needs_every_row: Arc<AtomicBool>,
     rows_searched: Arc<AtomicU64>,
     rows_left: Arc<AtomicU64>,
@@ -147,6 +146,7 @@ impl Execution {
             interrupt: Interrupt::at(deadline),
             account,
             has_head_start: Arc::new(true.into()),
+            scanned_weight: Arc::default(),
             needs_every_row: Arc::default(),
             rows_searched,
             rows_left,
@@ -227,10 +227,10 @@ impl Execution {
         self.account.cpu_permit().await
     }
 
-    /// It is going to open so many more objects. That counts towards its size at once.
-    pub(crate) fn expect_opens(&self, objects: usize) {
-        if objects >= EXPECTED_OPENS_MIN {
-            (self.account).expect_more(CPU_PER_OPEN.saturating_mul(objects as u32));
+    /// It is going to read this much more that neither counts nor the index have led to.
+    pub(crate) fn note_scanned_weight(&self, weight: u64) {
+        if self.scanned_weight.fetch_add(weight, Relaxed) + weight >= SCAN_WEIGHT_MIN.get() {
+            self.account.make_large();
         }
     }
 

@@ -5,7 +5,7 @@
 //! together in a further round: for bodies, where templates could not tell, and for the output's
 //! columns, if the filter went first.
 
-use std::{hash::Hash, ops::Range, sync::Arc, time::Duration};
+use std::{hash::Hash, ops::Range, sync::Arc};
 
 use arrow::{
     array::{ArrayRef, AsArray, Int64Array, RecordBatch},
@@ -15,6 +15,7 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use stratum_format::{Column, Fixed, GroupReader};
 use stratum_model::Extent;
+use stratum_plan::Lane;
 use stratum_store::Reads;
 use tokio::sync::mpsc;
 
@@ -28,8 +29,6 @@ use crate::{
 /// A morsel stays within an aligned block of this many row groups, so that different queries make
 /// the same morsels.
 pub(crate) const MORSEL_GROUPS_MAX: usize = 16;
-/// Of [`Morsel::weight`]. Bodies and narrow columns both cost about this, fetching included.
-const CPU_PER_WEIGHT: Duration = Duration::from_nanos(6);
 
 /// The unit of a scan's work: up to a few megabytes of row groups, which one task reads.
 pub struct Morsel {
@@ -163,7 +162,7 @@ impl Morsel {
         bytes + self.row_count() as usize
     }
 
-    /// Counts it towards its query's size, unless it is no work.
+    /// Counts it towards what its query will read, unless it is no work.
     ///
     /// A query's first morsel is scheduled as a query of its own. So however large the rest is, and
     /// however busy the node, a progressive answer soon has something to show.
@@ -172,7 +171,9 @@ impl Morsel {
             return;
         }
         let (query, weight) = (&self.scan.query, self.weight());
-        query.account.expect_more(CPU_PER_WEIGHT * weight as u32);
+        if self.scan.lane != Lane::Everyday {
+            query.note_scanned_weight(weight as u64);
+        }
         query.reads.expect_more(weight as u64);
         if query.take_head_start() {
             self.account = query.account.with_own_priority();

@@ -164,13 +164,6 @@ impl Pruner {
         partitions
     }
 
-    /// About how many covered files it will list, leaving out the edges of its range and look-ups of a few services.
-    pub fn files_expected(&self) -> usize {
-        let whole = (self.wanted_partitions()).filter(|(it, times)| *times == it.times);
-        let judged = whole.filter(|(it, _)| self.few_services(it).is_none());
-        judged.map(|(it, _)| it.file_count()).sum()
-    }
-
     /// Each with the hull of the times that are wanted of it.
     fn wanted_partitions(&self) -> impl Iterator<Item = (&Arc<Partition>, TimeRange)> {
         let Scan {

@@ -4,7 +4,8 @@
 //! A scan could have thousands of GETs under way, and a look-up's few would queue behind them: in
 //! the client, on the link, and at the bucket. No link's speed is known, so the window follows how
 //! fast large replies arrive. It shrinks when they are slow, and grows while it is full and they
-//! are not. Like CPU permits, room goes to the query that has read least.
+//! are not. Like CPU permits, room goes to the query that has read least. Large queries come
+//! last, and also share a bound on their reads in flight, each of which takes CPU time from all queries.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -18,6 +19,8 @@ use crate::reads::Reads;
 const FREE_BYTES: u64 = 8 << 20;
 /// From this rank on, queries keep within the window.
 const LARGE_RANK_MIN: u32 = 3;
+/// All large queries together have no more under way than one has files being opened.
+const LARGE_READS_MAX: usize = 256;
 /// Fills a link of 2 Gbit/s, and hardly any queue.
 const WINDOW_BYTES_MIN: f64 = 24e6;
 const WINDOW_BYTES_MAX: f64 = 512e6;
@@ -36,8 +39,9 @@ pub(crate) struct Throttle(Mutex<State>);
 struct State {
     window: Window,
     in_flight_bytes: u64,
-    /// By rank, the query's arrival, and its own arrival.
-    waiting: BTreeMap<(u32, u64, u64), (u64, oneshot::Sender<Room>)>,
+    large_reads: usize,
+    /// Each with its own arrival.
+    waiting: BTreeMap<(Place, u64), (u64, oneshot::Sender<Room>)>,
     arrivals: u64,
 }
 
@@ -45,57 +49,71 @@ struct State {
 pub(crate) struct Room {
     throttle: Option<Arc<Throttle>>,
     bytes: u64,
+    is_large: bool,
 }
 
-/// The place in the queue of one read.
+/// One read that must wait for room.
 pub(crate) struct Rank {
-    fourfolds: u32,
-    query: u64,
+    place: Place,
     bytes: u64,
+}
+
+/// That of a query in the queue.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    is_large: bool,
+    /// Of its appetite alone, so that a scan which has just begun passes the others.
+    fourfolds: Option<u32>,
+    query: u64,
 }
 
 impl Rank {
     /// Counts the read against its query. `None` if that has read little, and need not wait.
     pub fn of(reads: &Reads, bytes: u64) -> Option<Self> {
         reads.ask(bytes);
-        Some(Self {
-            fourfolds: fourfolds(reads)?,
+        let place = Place {
+            is_large: reads.is_large(),
+            fourfolds: fourfolds_of_appetite(reads),
             query: reads.arrival(),
-            bytes,
-        })
+        };
+        (place.is_large || place.fourfolds.is_some()).then_some(Self { place, bytes })
     }
 }
 
 /// The rank of a query, by its appetite. `None`, which sorts first, if that is little.
 pub(crate) fn fourfolds(reads: &Reads) -> Option<u32> {
-    let doublings = (reads.appetite() / FREE_BYTES).checked_ilog2();
-    (doublings.map(|it| it / 2)).max(reads.is_large().then_some(LARGE_RANK_MIN))
+    fourfolds_of_appetite(reads).max(reads.is_large().then_some(LARGE_RANK_MIN))
 }
 
-/// Room cannot be taken back, so a query that reads little may go beyond the window that the largest
-/// keep full. It soon ends, and the sooner if a page of rows, of up to 100 MB, takes one round.
-fn windows_for(fourfolds: u32) -> f64 {
-    [8.0, 6.0, 2.0, 1.0][fourfolds.min(LARGE_RANK_MIN) as usize]
+fn fourfolds_of_appetite(reads: &Reads) -> Option<u32> {
+    let doublings = (reads.appetite() / FREE_BYTES).checked_ilog2();
+    doublings.map(|it| it / 2)
+}
+
+impl State {
+    /// Room cannot be taken back, so a query that reads little may go beyond the window that the largest
+    /// keep full. It soon ends, and the sooner if a page of rows, of up to 100 MB, takes one round.
+    fn has_room_for(&self, place: Place) -> bool {
+        let rank = match place.is_large {
+            true if self.large_reads == LARGE_READS_MAX => return false,
+            true => LARGE_RANK_MIN,
+            false => place.fourfolds.unwrap_or(0).min(LARGE_RANK_MIN),
+        };
+        (self.in_flight_bytes as f64) < self.window.bytes * [8.0, 6.0, 2.0, 1.0][rank as usize]
+    }
 }
 
 impl Throttle {
     /// The caller must be polled until it has dropped the room.
-    pub async fn enter(
-        self: &Arc<Self>,
-        Rank {
-            fourfolds,
-            query,
-            bytes,
-        }: Rank,
-    ) -> Room {
+    pub async fn enter(self: &Arc<Self>, Rank { place, bytes }: Rank) -> Room {
         let (sender, receiver) = oneshot::channel();
         {
             let mut state = self.0.lock();
             state.arrivals += 1;
-            let key = (fourfolds, query, state.arrivals);
+            let key = (place, state.arrivals);
             state.waiting.insert(key, (bytes, sender));
         }
-        self.leave(0);
+        self.leave(0, false);
         receiver
             .await
             .expect("a waiter leaves the queue only with room")
@@ -113,18 +131,23 @@ impl Throttle {
         metrics::gauge!("stratum_store_window_bytes").set(state.window.bytes);
     }
 
-    fn leave(self: &Arc<Self>, bytes: u64) {
+    fn leave(self: &Arc<Self>, bytes: u64, is_large: bool) {
         let mut state = self.0.lock();
         state.in_flight_bytes -= bytes;
-        while let Some(&(fourfolds, ..)) = state.waiting.keys().next()
-            && (state.in_flight_bytes as f64) < state.window.bytes * windows_for(fourfolds)
+        state.large_reads -= usize::from(is_large);
+        while let Some(&(place, _)) = state.waiting.keys().next()
+            && state.has_room_for(place)
             && let Some((_, (bytes, waiter))) = state.waiting.pop_first()
         {
             match waiter.send(Room {
                 throttle: Some(self.clone()),
                 bytes,
+                is_large: place.is_large,
             }) {
-                Ok(()) => state.in_flight_bytes += bytes,
+                Ok(()) => {
+                    state.in_flight_bytes += bytes;
+                    state.large_reads += usize::from(place.is_large);
+                }
                 // Its query has ended.
                 Err(mut unwanted) => unwanted.throttle = None,
             }
@@ -135,7 +158,7 @@ impl Throttle {
 impl Drop for Room {
     fn drop(&mut self) {
         if let Some(throttle) = self.throttle.take() {
-            throttle.leave(self.bytes);
+            throttle.leave(self.bytes, self.is_large);
         }
     }
 }
@@ -164,9 +187,10 @@ impl Window {
 
 #[cfg(test)]
 mod tests {
-    use futures::{FutureExt, poll};
+    use futures::{FutureExt, future::join_all, poll};
 
     use super::*;
+    use crate::Standing;
 
     /// The megabytes of a window that is kept full of replies of 2 MB, on a link of this many a
     /// second.
@@ -197,6 +221,30 @@ mod tests {
         let mut idle = Window::default();
         idle.observe(90e6, 1 << 20);
         assert_eq!(idle.bytes, WINDOW_BYTES_MIN);
+    }
+
+    #[tokio::test]
+    async fn scans_share_a_bound_on_their_reads_and_a_new_one_goes_first() {
+        let throttle = Arc::new(Throttle::default());
+        let [old, new] = [(); 2].map(|()| {
+            let standing = Standing {
+                is_large: true.into(),
+                ..Standing::default()
+            };
+            Reads::of_query(Arc::default(), standing.into())
+        });
+        let page = Reads::default();
+        old.expect_more(FREE_BYTES);
+        page.expect_more(FREE_BYTES);
+        let enter = |reads| throttle.enter(Rank::of(reads, 1).unwrap());
+        let mut held = join_all((0..LARGE_READS_MAX).map(|_| enter(&old))).await;
+        let [mut of_old, mut of_new] = [&old, &new].map(|it| enter(it).boxed());
+        assert!(poll!(&mut of_old).is_pending() && poll!(&mut of_new).is_pending());
+        assert!(enter(&page).now_or_never().is_some());
+
+        held.pop();
+        let _room = of_new.await;
+        assert!(poll!(&mut of_old).is_pending());
     }
 
     #[tokio::test]

@@ -159,7 +159,7 @@ mod tests {
         let are_rationed = || async {
             let [small_one, large_one] = [Duration::ZERO, large].map(async |size| {
                 let account = scheduler.open_account();
-                account.expect_more(size);
+                account.rank_as(size);
                 account.run(async { Ok(stratum_cpu::is_rationed()) }).await
             });
             [small_one.await.unwrap(), large_one.await.unwrap()]

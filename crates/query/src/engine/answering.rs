@@ -300,7 +300,6 @@ impl Admitted<'_> {
         let _interrupt = query.interrupt.on_drop();
         let scans = match &options.watch {
             Some(Watch::Record(_)) => {
-                query.account.expect_preview();
                 let recorded = RecordedQuery::new(&self.terms.text, query.clone(), started);
                 if options.is_preliminary {
                     recorded.set_share_of_range(0.0);
@@ -373,9 +372,6 @@ async fn preview<T, F: Future<Output = Result<T>>>(
     let share = progress.share();
     let (recorded, elapsed) = progress.find(text).ok_or_else(too_soon)?;
     let query = recorded.query.clone();
-    if share > 0.0 {
-        query.account.note_preview();
-    }
     let session = Session {
         query: query.clone(),
         scans: Scans::Replay(recorded),

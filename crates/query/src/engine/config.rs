@@ -5,7 +5,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use stratum_memory::Governor;
 use tokio::runtime::Handle;
 
-/// A few cores finish a smaller query within a second, if they are given to it.
+/// A query that has used this much is a scan, whatever its plan said.
 pub const LARGE_QUERY_CPU: Duration = Duration::from_millis(2500);
 
 /// A thousand wide rows, or a month of counts by service, fit several times.
@@ -45,7 +45,7 @@ pub struct Config {
     /// As many threads again, for large queries. Without them all queries
     /// share the same threads.
     pub large_queries: Option<Handle>,
-    /// A query that needs this much CPU time is large. [`LARGE_QUERY_CPU`] suits a node.
+    /// A query that has used this much CPU time is large. [`LARGE_QUERY_CPU`] suits a node.
     pub large_query_cpu: Duration,
     /// For partial results, beside `memory`. 0 turns their cache off.
     pub cache_bytes: usize,

@@ -3,7 +3,7 @@
 //!
 //! So a range that has moved on reads only its ends, and late rows cost only their own segments.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc};
 
 use itertools::Itertools;
 use stratum_model::{DAY, Entry, Nanos, TimeRange};
@@ -25,8 +25,6 @@ const TASK_BYTES_MAX: Threshold = Threshold::new(2 << 20);
 /// The segments of more would crowd the cache.
 const CACHED_SERVICES_MAX: Threshold = Threshold::new(16);
 const TASKS_AT_ONCE_MAX: usize = 48;
-/// At least. It tells the scheduler early of a search that reads every service's.
-const CPU_PER_SEGMENT: Duration = Duration::from_micros(200);
 
 /// What one step wants of segments.
 pub(super) struct Asked {
@@ -169,7 +167,6 @@ impl SummaryScan {
                     let (task, times) = tasks.last_mut().expect("one was begun");
                     task.segments.push(segment);
                     times.push(examples);
-                    query.account.expect_more(CPU_PER_SEGMENT);
                 }
             }
         }

@@ -34,6 +34,8 @@ const BYTES_PER_SHAPE: usize = 192;
 
 /// A tile that asks so many has work for every core by itself.
 const WIDE_SERVICES_MIN: Threshold = Threshold::new(128);
+/// To put several conditions to the segments in so many objects is a scan, of templates in place of rows.
+const SCAN_PARTS_MIN: Threshold = Threshold::new(256);
 
 /// Rows that the query cannot tell apart. One of them stands for all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -167,7 +169,10 @@ impl SummaryScan {
         wanted: &Pending,
         parts: &[Arc<Entry>],
     ) -> Result<Step> {
-        self.scan.query.expect_opens(parts.len());
+        let is_everyday = self.plan.has_one_condition() || self.plan.reads_only_durations();
+        if !is_everyday && parts.len() >= SCAN_PARTS_MIN.get() {
+            self.scan.query.account.make_large();
+        }
         let objects = self.open_objects(parts).await?;
         // An earlier step may have settled other services here, from parts whose gaps are narrower.
         let gaps = objects.iter().flat_map(|it| it.1.gaps());
