@@ -6,7 +6,7 @@ use stratum_model::{Entry, Signal, SnapshotNumber, Tenant, TimeRange, Version};
 use tokio::time::timeout;
 
 use super::Catalog;
-use crate::state::{Position, Revision, Snapshot};
+use crate::state::{Position, Revision, Snapshot, State};
 
 /// All nodes get a version at about the same moment. One that is further behind is not worth waiting for.
 const FEED_LAG_MAX: Duration = Duration::from_millis(200);
@@ -32,6 +32,17 @@ impl Catalog {
         let after = state.head().numbering.version(after)?;
         let known = state.head().timeline.read_floor..=state.version();
         (known.contains(&after)).then(|| state.arrivals(after, state.version()).into_stale())
+    }
+
+    /// The newest version of the snapshot's history that this node has. It has all that the snapshot had to, and
+    /// its objects last at least as long.
+    pub fn renewed(&self, snapshot: Snapshot) -> Snapshot {
+        let follows = |state: &State| {
+            let is_behind =
+                |it: Revision| it.epoch == state.head().epoch && it.version <= state.version();
+            snapshot.head().is_some_and(is_behind)
+        };
+        (self.link.context.replica.get().filter(follows)).map_or(snapshot, |it| it.snapshot())
     }
 
     /// The snapshot that a peer holds, whose [head](Snapshot::head) is given. The peer's query keeps its objects

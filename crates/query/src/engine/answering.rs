@@ -32,6 +32,9 @@ use crate::{
 /// Boxed, or each route would compile a query's whole future again, and prove again that it is `Send`.
 pub(super) type Answering<'a, T> = BoxFuture<'a, Result<Answer<T>>>;
 
+/// The newest files of a snapshot soon leave the window and the caches, which makes a late query dearer.
+const SNAPSHOT_WAIT_MAX: Duration = Duration::from_secs(1);
+
 /// A query that has been admitted.
 struct Admitted<'a> {
     engine: &'a Engine,
@@ -272,11 +275,19 @@ impl Admitted<'_> {
             ..
         } = *self;
         let (owner, options) = (&self.owner, &self.terms.options);
-        let waits = &self.stopwatch.waits;
+        let (waits, taken) = (&self.stopwatch.waits, Instant::now());
         let place = inner.running.acquire(&owner.tenant, &owner.person);
         let _running = waits.time(Wait::Admission, place).await;
         metrics::histogram!("stratum_query_wait_seconds", "kind" => self.terms.kind)
             .record(started.elapsed());
+        let account = inner.resources.scheduler.open_account_with(waits.clone());
+        // On full cores a query waits longest for its first turn, since it is then the youngest.
+        account.run(async { Ok(()) }).await.ok();
+        let is_free = options.snapshot.is_none() && !self.terms.sees_hidden_rows;
+        let snapshot = match is_free && taken.elapsed() >= SNAPSHOT_WAIT_MAX {
+            true => inner.catalog.renewed(snapshot),
+            false => snapshot,
+        };
         let partial_at = options
             .allow_partial
             .then(|| started + timeout.mul_f32(0.8));
@@ -287,7 +298,7 @@ impl Admitted<'_> {
             started + timeout,
             partial_at,
         );
-        query.charge_to(inner.resources.scheduler.open_account_with(waits.clone()));
+        query.charge_to(account);
         let is_on_backup = inner.catalog.is_on_backup();
         if is_on_backup {
             query.account.unpin_reads();

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use stratum_model::{Kind, Signal, Tenant};
 use stratum_store::{
     Store,
@@ -9,11 +10,11 @@ use stratum_store::{
 };
 use tokio::{
     runtime::Builder,
-    time::{Instant, sleep},
+    time::{Instant, sleep, sleep_until},
 };
 
-use super::fixture::{Fixture, config};
-use crate::{Config, Engine};
+use super::fixture::{Fixture, config, lines};
+use crate::{Config, Engine, SqlRequest};
 
 const ROUND_TRIP: Duration = Duration::from_millis(100);
 
@@ -57,4 +58,37 @@ async fn scans_that_get_no_processor_cost_a_small_query_no_round_trip() {
     assert_eq!(round_trips().await, 1);
     assert!(!large.is_finished());
     stopped.shutdown_background();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_query_that_has_waited_takes_a_new_snapshot_unless_it_named_one() {
+    let mut fixture = Fixture::new(1).await;
+    let memory = crate::Budgets::of(16 << 20);
+    fixture.fan_out_with([], Config { memory, ..config() });
+    fixture.flush(Signal::Logs, 10, 0..1, 10).await;
+    let first = fixture.catalog.snapshot(None).await.unwrap().number();
+    // These hold all the places.
+    let end = Instant::now() + Duration::from_secs(5);
+    for _ in 0..16 {
+        let engine = fixture.engine.clone();
+        tokio::spawn(async move {
+            let (tenant, hold) = (Tenant::default(), |_| sleep_until(end).map(Ok));
+            (engine.stream_sql(&tenant, "SELECT 1", Duration::MAX, hold)).await
+        });
+    }
+    sleep(ROUND_TRIP).await;
+    let [free, named] = [None, Some(first)].map(|snapshot| {
+        let engine = fixture.engine.clone();
+        let request = SqlRequest {
+            snapshot,
+            ..Fixture::request("SELECT count(*) FROM logs")
+        };
+        tokio::spawn(async move { engine.sql(&Tenant::default(), request).await })
+    });
+    sleep(10 * ROUND_TRIP).await;
+    fixture.flush(Signal::Logs, 10, 0..1, 10).await;
+    for (answer, count) in [(free, "20"), (named, "10")] {
+        let batches = answer.await.unwrap().unwrap().value.batches;
+        assert_eq!(lines(&batches), [count]);
+    }
 }
