@@ -238,6 +238,8 @@ mod tests {
         page.expect_more(FREE_BYTES);
         let enter = |reads| throttle.enter(Rank::of(reads, 1).unwrap());
         let mut held = join_all((0..LARGE_READS_MAX).map(|_| enter(&old))).await;
+        // Tokio would have the next wait pend anyway, after so many.
+        tokio::task::yield_now().await;
         let [mut of_old, mut of_new] = [&old, &new].map(|it| enter(it).boxed());
         assert!(poll!(&mut of_old).is_pending() && poll!(&mut of_new).is_pending());
         assert!(enter(&page).now_or_never().is_some());
