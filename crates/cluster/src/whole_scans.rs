@@ -41,6 +41,7 @@ impl QueryPeers {
             snapshot: Some(PeerSnapshot {
                 head: query.snapshot.head()?,
                 version: query.snapshot.version(),
+                is_stale: query.snapshot.is_stale(),
             }),
             ..Task::empty(query, request.encode().into())
         };

@@ -54,8 +54,9 @@ message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_lef
 pub struct PeerSnapshot {
     pub head: Revision,
     pub version: Version,
+    pub is_stale: bool,
 }
-message!(PeerSnapshot { 1 head, 2 version });
+message!(PeerSnapshot { 1 head, 2 version, 3 is_stale });
 
 impl Task {
     /// With no work yet. As it is, it only asks whether the peer is alive.

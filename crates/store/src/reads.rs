@@ -83,12 +83,6 @@ impl Reads {
         self.0.hedges_sparingly.store(true, Relaxed);
     }
 
-    /// It gets the processor and the network after any query.
-    pub fn rank_last(&self) {
-        self.1.standing.is_large.store(true, Relaxed);
-        self.expect_more(u64::MAX / 2);
-    }
-
     pub(crate) fn is_pinned(&self) -> bool {
         !self.0.is_unpinned && !self.1.standing.is_unpinned.load(Relaxed)
     }

@@ -35,24 +35,30 @@ impl Catalog {
     }
 
     /// The newest version of the snapshot's history that this node has. It has all that the snapshot had to, and
-    /// its objects last at least as long.
+    /// its objects last at least as long. A stale snapshot stays as it is.
     pub fn renewed(&self, snapshot: Snapshot) -> Snapshot {
         let follows = |state: &State| {
             let is_behind =
                 |it: Revision| it.epoch == state.head().epoch && it.version <= state.version();
-            snapshot.head().is_some_and(is_behind)
+            !snapshot.is_stale() && snapshot.head().is_some_and(is_behind)
         };
         (self.link.context.replica.get().filter(follows)).map_or(snapshot, |it| it.snapshot())
     }
 
     /// The snapshot that a peer holds, whose [head](Snapshot::head) is given. The peer's query keeps its objects
     /// from being deleted. `None` unless this node follows the same history, and is as far.
-    pub async fn snapshot_of_peer(&self, head: Revision, version: Version) -> Option<Snapshot> {
+    pub async fn snapshot_of_peer(
+        &self,
+        head: Revision,
+        version: Version,
+        is_stale: bool,
+    ) -> Option<Snapshot> {
         let reached = self.link.context.replica.reached(head.version);
         let state = timeout(FEED_LAG_MAX, reached).await.ok()?;
         let known = state.head().timeline.read_floor..=head.version;
         (state.head().epoch == head.epoch && known.contains(&version))
             .then(|| state.snapshot_at(version))
+            .map(|it| if is_stale { it.into_stale() } else { it })
     }
 
     /// Of the files that were flushed to a table after the version `after`, up to the snapshot's own: those that
@@ -66,8 +72,11 @@ impl Catalog {
         times: TimeRange,
         files_max: usize,
     ) -> Option<(Snapshot, u64)> {
-        let (state, version) = (snapshot.fresh_history()?, snapshot.version());
-        if after < state.head().oldest_readable(&self.link.context.settings) {
+        let (state, version) = (snapshot.history()?, snapshot.version());
+        // A query could as well have named `after`, even if this node's head is as old as it may be.
+        let (head, settings) = (state.head(), &self.link.context.settings);
+        let uptime = head.uptime + settings.tick_period() + settings.stale_limit;
+        if after < (head.timeline).oldest_readable(uptime, head.version, settings) {
             return None;
         }
         let (mut wanted, mut rows) = (Vec::new(), 0);

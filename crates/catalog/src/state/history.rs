@@ -107,13 +107,6 @@ impl Head {
         .tick_period()
     }
 
-    /// The oldest version that a query could name, even if the next tick is due. Its files last as long as
-    /// those of this one.
-    pub fn oldest_readable(&self, settings: &Settings) -> Version {
-        let uptime = self.uptime + settings.tick_period();
-        (self.timeline).oldest_readable(uptime, self.version, settings)
-    }
-
     pub fn id_expiry(&self, settings: &Settings) -> IdExpiry {
         let (now, length) = (self.clock.time(self.uptime), settings.id_generation());
         IdExpiry {

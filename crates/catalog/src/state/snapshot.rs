@@ -51,14 +51,14 @@ impl Snapshot {
         self.number
     }
 
-    /// The newest revision that its node had, which tells one history from another. `None` if it is stale,
-    /// has only some of a version's files, or is of a catalog that no leader has written.
+    /// The newest revision that its node had, which tells one history from another. `None` if it has only
+    /// some of a version's files, or is of a catalog that no leader has written.
     pub fn head(&self) -> Option<Revision> {
-        Some(self.fresh_history()?.head().revision()).filter(|it| it.epoch != 0)
+        Some(self.history()?.head().revision()).filter(|it| it.epoch != 0)
     }
 
-    pub(crate) fn fresh_history(&self) -> Option<&State> {
-        self.history.as_ref().filter(|_| !self.is_stale)
+    pub(crate) fn history(&self) -> Option<&State> {
+        self.history.as_ref()
     }
 
     /// Whether the leader could not be asked, so that there may be a newer version.

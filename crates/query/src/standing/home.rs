@@ -48,7 +48,7 @@ impl Home {
     async fn try_answer(
         &self,
         task: Task,
-        PeerSnapshot { head, version }: PeerSnapshot,
+        named: PeerSnapshot,
         interrupt: Interrupt,
     ) -> Option<TaskReply> {
         let (results, catalog) = (self.results.clone(), &self.results.catalog);
@@ -56,7 +56,9 @@ impl Home {
         let request = ScanRequest::decode(&task.request).ok()?;
         request.check().ok()?;
         Key::of(&task.tenant, &request, catalog).filter(|key| results.stands(key))?;
-        let snapshot = catalog.snapshot_of_peer(head, version).await?;
+        let snapshot = catalog
+            .snapshot_of_peer(named.head, named.version, named.is_stale)
+            .await?;
         let (resources, tenant) = (results.resources.clone(), task.tenant.clone());
         let mut query = Execution::new(resources, tenant, snapshot, deadline, None);
         let asked = Asked::by(&query, &request, catalog)?;
