@@ -15,11 +15,13 @@ pub mod derived;
 mod encoded;
 mod error;
 mod index;
+pub mod interner;
 mod keys;
 mod names;
 mod rollup;
 mod rows;
 mod sealed;
+pub mod sentences;
 mod severity;
 pub mod template;
 pub mod tokens;
@@ -29,9 +31,9 @@ pub use bloom::Bloom;
 pub use column::{AttributeMap, Column, Fixed, Storage};
 pub use data::{
     Described, EqualRows, Footer, Group, GroupReader, MergeOptions, RowHashes, Segment, check_file,
-    describe, encode_file, encode_flush, flush_without_repeats, given_rows, index_and_roll_up,
-    lineage_at, lineage_in, merge_files, rows_by_service, sample_times, verify_checksums,
-    visit_by_service, visit_file, visit_rows, without_repeats,
+    describe, encode_file, encode_flush, encode_flush_with_sentences, flush_without_repeats,
+    given_rows, index_and_roll_up, lineage_at, lineage_in, merge_files, rows_by_service,
+    sample_times, verify_checksums, visit_by_service, visit_file, visit_rows, without_repeats,
 };
 pub use data::{Remainder, Removal, without_rows};
 pub use encoded::EncodedFile;

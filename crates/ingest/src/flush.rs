@@ -34,13 +34,13 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use stratum_catalog::{CarriedFile, Catalog, CommitOutcome, Holder, Revision};
+use stratum_catalog::{CarriedFile, Catalog, CommitOutcome, Holder, Level, Revision};
 use stratum_dedup::{
     FileIds, Findings, HOLD_LIFETIME_MAX, IdKind, Identity, Ids, Known, Selection,
 };
-use stratum_format::{EncodedFile, Rows, encode_flush};
+use stratum_format::{EncodedFile, Rows, encode_flush, encode_flush_with_sentences};
 use stratum_memory::job::Pool;
-use stratum_model::{Entry, Kind, Lineage, Nanos, ObjectName, Signal, Tenant, Version};
+use stratum_model::{Entry, Kind, Lineage, Nanos, ObjectName, Signal, Tenant, Threshold, Version};
 use stratum_store::Store;
 use stratum_telemetry::span;
 use tokio::time::{Instant, sleep, timeout};
@@ -86,6 +86,8 @@ const RECOVERED: &str = "the catalog was recovered while this request was stored
 /// What encoding may take: this for the open row group, and the next for the file and its copy.
 const ENCODER_BYTES: u64 = 96 << 20;
 const ENCODER_BYTES_PER_ROW_BYTE: u64 = 3;
+/// A flush of so many logs stores their sentences. Fewer come from a store whose query nodes have time to cut them.
+const CUT_LOGS_MIN: Threshold = Threshold::new(16_000);
 
 /// A request in a batch.
 pub(crate) struct Member {
@@ -497,6 +499,7 @@ impl Flusher {
         let is_degraded = self.pressure.calls_for_degraded_flush(Instant::now());
         metrics::counter!("stratum_ingest_degraded_files_total").increment(is_degraded.into());
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as Nanos;
+        let may_cut = !is_degraded && self.catalog.level() >= Level::SENTENCES;
         let job = move || {
             let rows: Vec<_> = requests
                 .into_iter()
@@ -508,7 +511,7 @@ impl Flusher {
                 ..Lineage::default()
             };
             (!rows.is_empty())
-                .then(|| encode_metered(&rows, &lineage, is_degraded, Some(now)))
+                .then(|| encode_metered(&rows, &lineage, (is_degraded, may_cut), Some(now)))
                 .transpose()
         };
         let is_express = members.len() * SDK_BATCH_RECORDS <= EXPRESS_RECORDS_MAX
@@ -595,14 +598,17 @@ impl Flusher {
 fn encode_metered(
     rows: &[Rows],
     lineage: &Lineage,
-    is_degraded: bool,
+    (is_degraded, may_cut): (bool, bool),
     began: Option<Nanos>,
 ) -> Result<EncodedFile, WriteError> {
+    let logs = rows.iter().filter(|it| it.signal() == Signal::Logs);
+    let cuts = may_cut && logs.map(Rows::len).sum::<usize>() >= CUT_LOGS_MIN.get();
     let row_bytes = rows.iter().map(Rows::memory_bytes).sum::<usize>() + lineage.ids.len();
     let memory = Pool::new(ENCODER_BYTES + ENCODER_BYTES_PER_ROW_BYTE * row_bytes as u64);
-    let encoded = memory
-        .open(0)
-        .run(|| encode_flush(rows, lineage, is_degraded, began));
+    let encoded = memory.open(0).run(|| match cuts {
+        true => encode_flush_with_sentences(rows, lineage, began),
+        false => encode_flush(rows, lineage, is_degraded, began),
+    });
     let too_large = |exceeded| {
         WriteError::TooLarge(format!(
             "with its resources and attribute keys repeated in each row group, {exceeded}"

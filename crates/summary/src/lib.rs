@@ -35,7 +35,6 @@
 mod builder;
 mod duration;
 mod field;
-mod interner;
 mod key;
 mod read;
 mod resolution;
@@ -59,6 +58,7 @@ pub use shapes::{
     Classes, DistinctLabels, LARGE_SEGMENT_BYTES_MIN, Label, Reading, Segment, SegmentEntry,
     SegmentName, Series, TICKS_PER_HOUR, TemplateJudge, UNWANTED,
 };
+use stratum_format::interner;
 pub use table::{Block, Gap, SummaryFooter, merge_summaries};
 pub use text::{Phrase, TemplateRegex};
 pub use tile::{Periods, Tile};

@@ -7,14 +7,16 @@ use arrow::{
     datatypes::{Int64Type, TimestampNanosecondType},
 };
 use bytes::Bytes;
-use stratum_format::{Bloom, Column, Fixed, Footer, FormatError, GroupReader, Storage};
+use stratum_format::{
+    Bloom, Column, Fixed, Footer, FormatError, GroupReader, Storage,
+    sentences::{SentenceCutter, Sentences},
+};
 use stratum_model::{Extent, TimeRanges};
 use stratum_summary::DurationBucket;
 
-use crate::{Charge, Dictionaries, Field, Order, Usage, Words, sentences::Sentences};
+use crate::{Charge, Dictionaries, Field, Order, Usage, Words, field::number_texts};
 
-/// So a row's number, and the number of a value or of NULL, fit 16 bits.
-const ROWS_MAX: u32 = u16::MAX as u32;
+const ROWS_MAX: u32 = Sentences::ROWS_MAX as u32;
 /// What a part costs beside its rows.
 const PART_OVERHEAD_BYTES: usize = 512;
 /// What building a part holds for a moment, beside the texts of its rows.
@@ -70,7 +72,7 @@ pub struct PartBuilder<'a> {
     groups: Range<usize>,
     /// What has been read: for words the latter.
     columns: Vec<ArrayRef>,
-    sentences: Option<Sentences>,
+    sentences: Option<(SentenceCutter, Vec<u16>)>,
 }
 
 /// What a [`PartBuilder`] has made, for [`Block::add`].
@@ -219,14 +221,21 @@ impl Block {
                 extents.extend(self.footer.filter(group));
             }
         }
+        extents.extend(parts.iter().find_map(|it| self.stored_sentences(it)));
         extents.sort_unstable();
         extents
+    }
+
+    /// If the part is made of those, and of no column.
+    fn stored_sentences(&self, part: &Part) -> Option<Extent> {
+        (*part == Part::Words).then(|| self.footer.sentences(self.groups()))?
     }
 
     /// The column of a row group that a part is made of.
     fn source(&self, part: &Part, group: usize) -> Option<Column> {
         Some(Column::Fixed(match part {
             Part::IdFilters => return None,
+            _ if self.stored_sentences(part).is_some() => return None,
             Part::Field(column) => return Some(column.clone()),
             Part::Order => Fixed::Time,
             Part::Durations => Fixed::Duration,
@@ -251,13 +260,18 @@ impl<'a> PartBuilder<'a> {
 
     /// The most that it holds until its next step has ended, or the part is finished after that step.
     pub fn working_bytes(&self) -> Result<usize, FormatError> {
-        let next = self
-            .next()
-            .map_or(Ok(0), |(reader, _)| reader.plain_bytes())?;
+        let next = match self.stored_sentences() {
+            Some(stored) => Sentences::plain_bytes(self.block.footer.object(), stored)?,
+            None => (self.next()).map_or(Ok(0), |(reader, _)| reader.plain_bytes())?,
+        };
         let columns = self.columns.iter().map(|it| it.get_buffer_memory_size());
         let held =
-            columns.sum::<usize>() + self.sentences.as_ref().map_or(0, Sentences::memory_bytes);
+            columns.sum::<usize>() + self.sentences.as_ref().map_or(0, |it| it.0.memory_bytes());
         Ok(self.block.row_count() * WORKING_BYTES_PER_ROW + WORKING_COPIES * (held + next))
+    }
+
+    fn stored_sentences(&self) -> Option<&'a Bytes> {
+        Some(self.bytes(self.block.stored_sentences(self.part)?))
     }
 
     /// A reader of the next row group, and the column to read.
@@ -278,17 +292,19 @@ impl<'a> PartBuilder<'a> {
         self.groups.start += 1;
         let stored = reader.read(&column)?;
         match self.part {
-            Part::Words => (self
-                .sentences
-                .get_or_insert_with(|| Sentences::new(self.block.row_count())))
-            .append(&stored, column == Column::Fixed(Fixed::Template)),
+            Part::Words => {
+                let new = || (SentenceCutter::new(self.block.row_count()), Vec::new());
+                let (cutter, of_rows) = self.sentences.get_or_insert_with(new);
+                let are_templates = column == Column::Fixed(Fixed::Template);
+                number_texts(&stored, of_rows, |it| cutter.number(it, are_templates));
+            }
             _ => self.columns.push(stored),
         }
         Ok(true)
     }
 
     /// After the last step.
-    pub fn finish(mut self, dictionaries: &Dictionaries) -> BuiltPart {
+    pub fn finish(mut self, dictionaries: &Dictionaries) -> Result<BuiltPart, FormatError> {
         let block = self.block;
         let (bytes, built) = match self.part {
             Part::IdFilters => {
@@ -318,17 +334,22 @@ impl<'a> PartBuilder<'a> {
                 Built::Durations(Durations::new(&self.columns, block.order())),
             ),
             Part::Words => {
-                let words = (self.sentences.take()).and_then(|it| Words::new(it, block.order()));
+                let (object, rows) = (block.footer.object(), block.row_count());
+                let sentences = match self.stored_sentences() {
+                    Some(stored) => Some(Sentences::decode(object, stored, rows)?),
+                    None => (self.sentences.take()).and_then(|(it, of_rows)| it.finish(of_rows)),
+                };
+                let words = sentences.and_then(|it| Words::new(it, block.order()));
                 (
                     words.as_ref().map_or(0, Words::memory_bytes),
                     Built::Words(words.map(Arc::new)),
                 )
             }
         };
-        BuiltPart(
+        Ok(BuiltPart(
             built,
             dictionaries.usage.charge(PART_OVERHEAD_BYTES + bytes),
-        )
+        ))
     }
 
     fn bytes(&self, extent: Extent) -> &'a Bytes {

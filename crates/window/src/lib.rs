@@ -26,7 +26,6 @@ mod lists;
 mod order;
 mod postings;
 mod selection;
-mod sentences;
 mod usage;
 mod words;
 

@@ -8,7 +8,9 @@
 //!
 //! Unlike a varint, that is written and read without a branch.
 
-use crate::{lists::Lists, sentences::SEPARATOR_BITS};
+use stratum_format::sentences::SEPARATOR_BITS;
+
+use crate::lists::Lists;
 
 /// A posting is a position above a separator's code.
 pub(crate) const SEPARATOR_MASK: u32 = (1 << SEPARATOR_BITS) - 1;

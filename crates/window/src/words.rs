@@ -1,6 +1,6 @@
 //! An inverted index of a block's bodies, with positions.
 //!
-//! The words of the distinct [sentences](crate::sentences) are numbered end to end. Each word lists its
+//! The words of the distinct [sentences](stratum_format::sentences) are numbered end to end. Each word lists its
 //! *positions*, each with the code of the separator before it:
 //!
 //! ```text
@@ -16,6 +16,9 @@
 use std::ops::Range;
 
 use arrow::buffer::BooleanBuffer;
+use stratum_format::sentences::{
+    OTHER_SEPARATOR, SEPARATOR_BITS, Sentences, for_each_word, separator_code,
+};
 use stratum_summary::{Interner, Phrase};
 
 use crate::{
@@ -23,7 +26,6 @@ use crate::{
     dictionary::NULL,
     lists::Lists,
     postings::{Postings, SEPARATOR_MASK},
-    sentences::{OTHER_SEPARATOR, SEPARATOR_BITS, Sentences, for_each_word, separator_code},
 };
 
 const PAGE_BITS: u32 = 5;
@@ -45,9 +47,16 @@ pub struct Words {
 
 impl Words {
     /// `None` if the sentences have more words than there are positions.
-    pub(crate) fn new(mut sentences: Sentences, order: &Order) -> Option<Self> {
-        let [vocabulary, long_separators] = sentences.take_texts()?;
-        let (distinct, of_rows) = (&sentences.distinct, order.sorted(&sentences.of_rows));
+    pub(crate) fn new(sentences: Sentences, order: &Order) -> Option<Self> {
+        let Sentences {
+            mut vocabulary,
+            mut long_separators,
+            distinct,
+            of_rows,
+        } = sentences;
+        vocabulary.shrink_to_fit();
+        long_separators.shrink_to_fit();
+        let of_rows = order.sorted(&of_rows);
         let of_rows = of_rows.iter().map(|&it| u32::from(it)).zip(0..u16::MAX);
         let rows = Lists::new(1 + distinct.len() as usize, of_rows);
 
@@ -191,9 +200,11 @@ mod tests {
 
     use arrow::array::{ArrayRef, StringViewArray};
     use proptest::prelude::*;
+    use stratum_format::sentences::SentenceCutter;
     use stratum_model::token::Needle;
 
     use super::*;
+    use crate::field::number_texts;
 
     fn words_of(bodies: &[Option<String>], has_templates: bool) -> Words {
         let stored = |body: &String| {
@@ -206,8 +217,9 @@ mod tests {
         };
         let stored = bodies.iter().map(|it| it.as_ref().map(stored));
         let stored: ArrayRef = Arc::new(StringViewArray::from_iter(stored));
-        let mut sentences = Sentences::new(bodies.len());
-        sentences.append(&stored, has_templates);
+        let (mut cutter, mut of_rows) = (SentenceCutter::new(bodies.len()), Vec::new());
+        number_texts(&stored, &mut of_rows, |it| cutter.number(it, has_templates));
+        let sentences = cutter.finish(of_rows).unwrap();
         Words::new(sentences, &Order::new(0..bodies.len() as i64)).unwrap()
     }
 

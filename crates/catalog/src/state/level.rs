@@ -39,6 +39,8 @@ impl Level {
     pub const IDLE_RULES: Self = Self(3);
     /// The catalog may list timelines, whose entries an earlier release cannot decode.
     pub const TIMELINES: Self = Self(3);
+    /// A large flush of logs has the sentences of their bodies.
+    pub const SENTENCES: Self = Self(3);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
     pub const NEWEST: Self = Self(3);
 

@@ -15,6 +15,7 @@ use super::{
 use crate::{
     EncodedFile, Fixed, FormatError, Rows,
     rows::{RowRef, Source, arrival_keys, sorted},
+    sentences::Sentences,
 };
 
 /// An older row is late. Exporters batch for less.
@@ -47,6 +48,22 @@ pub fn encode_flush(
         Fixed::of(batches[0].signal()),
         lineage,
         purpose,
+        began,
+    )
+}
+
+/// The same for logs, with the [`Sentences`] of their bodies. A second thread cuts those meanwhile.
+pub fn encode_flush_with_sentences(
+    batches: &[Rows],
+    lineage: &Lineage,
+    began: Option<Nanos>,
+) -> Result<EncodedFile, FormatError> {
+    let columns = Fixed::of(Signal::Logs);
+    encode(
+        batches,
+        columns,
+        lineage,
+        Purpose::FlushWithSentences,
         began,
     )
 }
@@ -98,7 +115,37 @@ pub(super) fn encode(
         Ok::<_, FormatError>(())
     };
     let mut late = began.map_or_else(Vec::new, |began| take_late(&mut places, began));
-    append(&mut writer, &places)?;
+    if let Purpose::FlushWithSentences = purpose {
+        let runs = || places.chunks(Sentences::ROWS_MAX);
+        let body = |it: &RowRef| {
+            (batches[it.source as usize].table()).text_at(Fixed::Body, it.row as usize)
+        };
+        let cut = || {
+            runs()
+                .map_while(|it| Sentences::encode(it.iter().map(body)))
+                .collect()
+        };
+        writer.sentences = std::thread::scope(|scope| {
+            let cutting = std::thread::Builder::new()
+                .name("sentences".into())
+                .spawn_scoped(scope, cut);
+            for (number, run) in runs().enumerate() {
+                if number > 0 {
+                    writer.close_group()?;
+                }
+                append(&mut writer, run)?;
+            }
+            // Without them the file is as good, and its home cuts them.
+            Ok::<_, FormatError>(
+                cutting
+                    .ok()
+                    .and_then(|it| it.join().ok())
+                    .unwrap_or_default(),
+            )
+        })?;
+    } else {
+        append(&mut writer, &places)?;
+    }
     if !late.is_empty() {
         writer.begin_late_rows()?;
         append(&mut writer, &late)?;

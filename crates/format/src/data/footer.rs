@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     AttributeMap, Column, EncodedFile, Fixed, FormatError, KeyClass, Severities, error::Damage,
-    names::Names, sealed,
+    names::Names, sealed, sentences::Sentences,
 };
 
 #[derive(Debug)]
@@ -50,6 +50,9 @@ pub(super) struct Contents {
     /// That of its filters and its templates.
     pub token_version: u32,
     pub nested_keys: NestedKeys,
+    /// In a large flush: the [`Sentences`] of each run of [`Sentences::ROWS_MAX`] rows that are not late. The
+    /// last run may be shorter, and each ends with a row group.
+    pub sentences: Vec<Extent>,
 }
 message!(Contents {
     1 signal,
@@ -64,6 +67,7 @@ message!(Contents {
     20 token_version,
     60 nested_keys,
     66 late_groups,
+    85 sentences,
 });
 
 /// What is known of one attribute map's keys.
@@ -363,6 +367,29 @@ impl Footer {
         self.has_current_tokens() && self.may_have(group, &Column::Fixed(Fixed::Template))
     }
 
+    /// Where the [`Sentences`] of exactly these row groups are, if they are stored. They are not among
+    /// [`Self::all_extents`], since no row is lost with them.
+    pub fn sentences(&self, groups: Range<usize>) -> Option<Extent> {
+        let rows_before = |group| -> usize {
+            (self.groups()[..group].iter())
+                .map(|it| it.rows as usize)
+                .sum()
+        };
+        let (rows, timely) = (
+            rows_before(groups.start)..rows_before(groups.end),
+            rows_before(self.late_groups().start),
+        );
+        let is_run = rows.start.is_multiple_of(Sentences::ROWS_MAX)
+            && rows.end == timely.min(rows.start + Sentences::ROWS_MAX);
+        let stored = self
+            .contents
+            .sentences
+            .get(rows.start / Sentences::ROWS_MAX);
+        stored
+            .copied()
+            .filter(|_| is_run && self.has_current_tokens())
+    }
+
     /// If not, its templates are neither searched nor carried into a merge, and likewise its filters of
     /// words and ids.
     pub(super) fn has_current_tokens(&self) -> bool {
@@ -479,6 +506,10 @@ impl Contents {
         Damage::check(
             self.late_groups <= self.groups.len(),
             "it lacks its late rows",
+        )?;
+        Damage::check(
+            entry.holds(self.sentences.iter().copied()),
+            "its sentences lie beyond its end",
         )?;
         for group in &self.groups {
             Damage::check(

@@ -51,6 +51,8 @@ const LISTED_KEYS_MAX: usize = 512;
 pub(super) enum Purpose {
     /// The file lives for seconds, so the time to write it matters more than its size.
     Flush,
+    /// The same, with the [sentences](crate::sentences) of its bodies.
+    FlushWithSentences,
     /// Writes are being refused for want of that time.
     DegradedFlush,
     /// The first of a busy stream. Where it holds only seconds, later merges write most row groups again.
@@ -88,12 +90,14 @@ pub(super) struct FileWriter {
     residual_keys: [BTreeSet<u32>; 2],
     /// By attribute map: whether a copied row group has keys that its file did not list.
     has_unlisted_keys: [bool; 2],
+    /// See [`Contents::sentences`].
+    pub sentences: Vec<Vec<u8>>,
 }
 
 impl FileWriter {
     pub fn new(schema: Schema, purpose: Purpose) -> Self {
         let (prose_effort, filters) = match purpose {
-            Purpose::Flush => (Effort::Usual, Filters::Ids),
+            Purpose::Flush | Purpose::FlushWithSentences => (Effort::Usual, Filters::Ids),
             Purpose::DegradedFlush => (Effort::Usual, Filters::Nothing),
             Purpose::FirstMerge | Purpose::Merge => (Effort::Prose, Filters::Words),
         };
@@ -123,6 +127,7 @@ impl FileWriter {
             chunk_bytes: 0,
             residual_keys: Default::default(),
             has_unlisted_keys: [false; 2],
+            sentences: Vec::new(),
             service_rows: 0,
             schema,
         }
@@ -256,7 +261,9 @@ impl FileWriter {
             2 * times.iter().filter(is_near).count() > times.len()
         };
         let rows_max = match self.purpose {
-            Purpose::Flush | Purpose::DegradedFlush => FLUSHED_BODY_PAGE_ROWS_MAX,
+            Purpose::Flush | Purpose::FlushWithSentences | Purpose::DegradedFlush => {
+                FLUSHED_BODY_PAGE_ROWS_MAX
+            }
             Purpose::FirstMerge if !self.can_be_copied() && is_brief() => YOUNG_BODY_PAGE_ROWS_MAX,
             Purpose::FirstMerge | Purpose::Merge => BODY_PAGE_ROWS_MAX,
         };
@@ -390,6 +397,8 @@ impl FileWriter {
         };
         let first_late = self.groups.len() - late_groups;
         write(&mut file, &mut self.groups[..first_late])?;
+        let sentences = self.sentences.iter().map(|it| file.write(it));
+        let sentences = sentences.collect::<Result<_, _>>()?;
         let lineage = file.write(lineage)?;
         // Next to the footer, to be read with it.
         write(&mut file, &mut self.groups[first_late..])?;
@@ -403,6 +412,7 @@ impl FileWriter {
             token_version: stratum_model::token::VERSION,
             groups: self.groups,
             late_groups,
+            sentences,
             lineage,
             group_bytes: self.group_bytes,
             nested_keys: self.schema.nested_keys.clone(),

@@ -346,3 +346,34 @@ async fn a_fast_sdk_neither_waits_for_other_requests_nor_hurries_them() {
     quiet_answer.wait().await.unwrap();
     assert_eq!(cluster.stored().await, (2, 513));
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_a_large_flush_at_the_feature_level_stores_its_sentences() {
+    use stratum_catalog::Level;
+    for (level, logs, is_stored) in [
+        (Level::NEWEST, 16_000, true),
+        (Level::NEWEST, 15_999, false),
+        (Level::OLDEST_WRITTEN, 16_000, false),
+    ] {
+        let config = stratum_catalog::Config {
+            new_store_level: level,
+            ..Default::default()
+        };
+        let (cluster, tenant) = (Cluster::on(Arc::default(), config).await, Tenant::default());
+        let times = Vec::from_iter((0..logs).map(|it| cluster.now + it));
+        let (member, answer) = cluster.member_at(cluster.catalog.clock().unwrap(), &times);
+        cluster.flusher().flush(&tenant, vec![member]).await;
+        answer.wait().await.unwrap();
+
+        let snapshot = cluster.catalog.snapshot(None).await.unwrap();
+        let file = (snapshot
+            .uncovered(&tenant, Signal::Logs, TimeRange::ALL)
+            .next())
+        .unwrap();
+        let store = Store::from_object_store(cluster.bucket.clone());
+        let whole = store.get(&file.object, file.bytes).await.unwrap();
+        let footer = stratum_format::verify_checksums(&file, &whole).unwrap();
+        let sentences = footer.sentences(0..footer.late_groups().start);
+        assert_eq!(sentences.is_some(), is_stored, "{level} {logs}");
+    }
+}

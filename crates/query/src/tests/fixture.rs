@@ -16,8 +16,8 @@ use datafusion::{
 use rand::{SeedableRng, rngs::SmallRng};
 use stratum_catalog::{Catalog, CommitOutcome, SwapOutcome};
 use stratum_format::{
-    AttributeMap, Column, EncodedFile, MergeOptions, RowsBuilder, encode_flush, merge_files,
-    merge_indexes, merge_rollups,
+    AttributeMap, Column, EncodedFile, MergeOptions, RowsBuilder, encode_flush,
+    encode_flush_with_sentences, merge_files, merge_indexes, merge_rollups,
 };
 use stratum_model::*;
 use stratum_sql::HasToken;
@@ -39,6 +39,8 @@ pub struct Fixture {
     pub is_degraded: bool,
     /// Whether about half of their rows are late.
     pub has_late_rows: bool,
+    /// Whether flushed logs have their sentences.
+    pub has_sentences: bool,
     /// Whether their random records have lists, maps and events.
     pub nests: bool,
     /// Whether the next entries say nothing of their lists and maps, as those of older releases.
@@ -113,6 +115,7 @@ impl Fixture {
             records: Vec::new(),
             is_degraded: false,
             has_late_rows: false,
+            has_sentences: false,
             nests: false,
             forgets_nested_keys: false,
             summarizes: false,
@@ -173,13 +176,12 @@ impl Fixture {
             Record::Span(_, span) => span.start,
         });
         self.records.extend(records);
-        let file = encode_flush(
-            &[builder.finish()],
-            &Default::default(),
-            self.is_degraded,
-            began,
-        )
-        .unwrap();
+        let (rows, lineage) = ([builder.finish()], Default::default());
+        let file = match self.has_sentences && signal == Signal::Logs {
+            true => encode_flush_with_sentences(&rows, &lineage, began),
+            false => encode_flush(&rows, &lineage, self.is_degraded, began),
+        };
+        let file = file.unwrap();
         let object = self.catalog.new_object(&Tenant::default(), Kind::Data);
         let entry = self.entry(&file, object.unwrap());
         self.store.put(&entry.object, file.bytes).await.unwrap();

@@ -6,6 +6,7 @@ use std::{
 };
 
 use rand::{Rng, seq::IndexedRandom};
+use stratum_format::{Column, Fixed};
 use stratum_model::{DAY, Kind, Log, MINUTE, Origin, SECOND, Signal, Tenant, TimeRange, Value};
 use stratum_scan::Execution;
 use stratum_store::{Store, faulty::FaultyStore};
@@ -175,7 +176,7 @@ pub async fn check_with_fickle_homes(seed: u64) {
     let peers = [fixture.peer(&[Sound]).await, fixture.peer(fickle).await];
     fixture.fan_out_with(&peers, with_window(1 << 30));
     for (signal, file) in itertools::iproduct!(Signal::ALL, 0..12) {
-        fixture.has_late_rows = file % 2 == 0;
+        (fixture.has_late_rows, fixture.has_sentences) = (file % 2 == 0, file % 3 != 2);
         // One is larger than a block.
         let rows = [70_000, 1, 40].get(file as usize).unwrap_or(&2000);
         fixture.flush(signal, *rows, 10 * file..200, IDS).await;
@@ -299,6 +300,32 @@ async fn a_large_file_gets_no_field_of_ids() {
         let sql = format!("SELECT attributes['{key}'], count(*) FROM logs GROUP BY 1 ORDER BY 1");
         assert!(compare(&fixture, &fixture.plain(), &sql).await);
         assert_eq!(cost(&fixture, &sql).await.0, files, "{key}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stored_sentences_spare_the_bodies_and_damaged_ones_cost_only_time() {
+    let mut fixture = new_fixture(1).await;
+    fixture.has_sentences = true;
+    let file = fixture.flush(Signal::Logs, 70_000, 0..60, IDS).await;
+    let whole = fixture.store.get(&file.object, file.bytes).await.unwrap();
+    let footer = stratum_format::verify_checksums(&file, &whole).unwrap();
+    let groups = footer.groups().len();
+    let runs = (0..groups).flat_map(|it| [footer.sentences(0..it), footer.sentences(it..groups)]);
+    let sentences = Vec::from_iter(runs.flatten());
+    assert_eq!(sentences.len(), 2);
+    let bodies = (0..groups).flat_map(|it| footer.extents(it, [&Column::Fixed(Fixed::Body)]));
+
+    let plain = fixture.plain();
+    for (damaged, files_in_window) in [(bodies.collect(), 1), (sentences, 0)] {
+        let (store, mut bytes) = (Store::in_memory(), whole.to_vec());
+        (damaged.iter()).for_each(|it| bytes[it.offset as usize] ^= 1);
+        store.put(&file.object, bytes.into()).await.unwrap();
+        fixture.engine = Engine::new(fixture.catalog.clone(), store, with_window(1 << 30));
+        for phrase in ["card", "card declined", "RÉUSSI", "read_timeout"] {
+            assert!(compare(&fixture, &plain, &COUNT.replace("card", phrase)).await);
+        }
+        assert_eq!(cost(&fixture, COUNT).await.0, files_in_window);
     }
 }
 

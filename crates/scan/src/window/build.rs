@@ -76,7 +76,7 @@ impl Build {
                         break room;
                     }
                 };
-                let part = builder.finish(&self.dictionaries);
+                let part = builder.finish(&self.dictionaries)?;
                 Arc::make_mut(block).add(part);
             }
         }

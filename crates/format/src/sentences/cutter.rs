@@ -1,32 +1,15 @@
-//! Cuts bodies into numbered words, which is most of the work of building a block.
-//!
-//! A body's *sentence* is the tokens that its template keeps (`stratum_format::template`), and perhaps a
-//! few more, each with the separator before it. Bodies that differ only in their numbers and ids have the
-//! same sentence, and it is indexed once. No template is made: that would cost as much again.
-//!
-//! Invariant: words that follow each other in a sentence, with no [`BREAK`], do so in the body.
+//! Cuts bodies into numbered words. No template is made: that would cost as much again.
 
 use std::{hint::select_unpredictable, ops::Range};
 
-use arrow::array::ArrayRef;
-use stratum_format::{
+use stratum_model::token::normalize;
+
+use super::{BREAK, FIRST_LONG_SEPARATOR, OTHER_SEPARATOR, SEPARATOR_BITS, Sentences, WORDS_MAX};
+use crate::{
+    interner::Interner,
     template::{CODE_BYTES_MAX, CODES_IN_A_ROW_MAX, SLOT, may_open_slot, precedes_codes},
     tokens::{for_each_window, lower_case},
 };
-use stratum_model::token::normalize;
-use stratum_summary::Interner;
-
-use crate::field::number_texts;
-
-/// A word of a sentence is its number in the vocabulary, above the code of its separator.
-pub(crate) const SEPARATOR_BITS: u32 = 9;
-/// A separator of one byte, which is ASCII, is its own code. This one stands at the start of a sentence,
-/// and where a token was left out.
-const BREAK: u32 = 128;
-const FIRST_LONG_SEPARATOR: u32 = BREAK + 1;
-/// Shared by all the separators that came too late for a code of their own.
-pub(crate) const OTHER_SEPARATOR: u32 = (1 << SEPARATOR_BITS) - 1;
-const WORDS_MAX: usize = 1 << (u32::BITS - SEPARATOR_BITS);
 
 const SHORT_BYTES_MAX: usize = size_of::<u128>();
 /// By their number.
@@ -40,12 +23,10 @@ static FIRST_BYTES: [u128; SHORT_BYTES_MAX + 1] = {
 };
 const RECENT_MAX: usize = 1 << 15;
 
-/// Those of a block's rows, in the order of the file.
+/// Numbers the sentences of some bodies.
 #[derive(Default)]
-pub(crate) struct Sentences {
-    pub distinct: Interner<u32>,
-    /// By row: 0 if it has no body, or one more than the number of its sentence.
-    pub of_rows: Vec<u16>,
+pub struct SentenceCutter {
+    distinct: Interner<u32>,
     cutter: Cutter,
 }
 
@@ -71,46 +52,39 @@ struct Known {
     precedes_codes: bool,
 }
 
-impl Sentences {
+impl SentenceCutter {
+    /// For so many `rows`.
     pub fn new(rows: usize) -> Self {
-        let mut sentences = Self::default();
-        sentences.cutter.recent = Recent(vec![
-            Default::default();
-            (4 * rows).next_power_of_two().min(RECENT_MAX)
-        ]);
-        sentences
+        let mut new = Self::default();
+        let slots = (4 * rows).next_power_of_two().min(RECENT_MAX);
+        new.cutter.recent = Recent(vec![Default::default(); slots]);
+        new
     }
 
-    /// Takes a row group's bodies, or its templates if it `has_templates`.
-    pub fn append(&mut self, stored: &ArrayRef, has_templates: bool) {
-        number_texts(stored, &mut self.of_rows, |text| {
-            let sentence = match has_templates {
-                _ if self.distinct.items().len() >= WORDS_MAX => return 0,
-                true => self.cutter.cut(text),
-                false => self.cutter.cut(&normalize(text)),
-            };
-            self.distinct.intern(sentence)
-        });
+    /// The number of the sentence of a body, or of a body's template.
+    #[inline]
+    pub fn number(&mut self, text: &[u8], is_template: bool) -> u32 {
+        let sentence = match is_template {
+            _ if self.distinct.items().len() >= WORDS_MAX => return 0,
+            true => self.cutter.cut(text),
+            false => self.cutter.cut(&normalize(text)),
+        };
+        self.distinct.intern(sentence)
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let Cutter {
-            vocabulary,
-            long_separators,
-            ..
-        } = &self.cutter;
-        self.distinct.memory_bytes() + vocabulary.memory_bytes() + long_separators.memory_bytes()
+        let (words, separators) = (&self.cutter.vocabulary, &self.cutter.long_separators);
+        self.distinct.memory_bytes() + words.memory_bytes() + separators.memory_bytes()
     }
 
-    /// The vocabulary and the long separators. `None` if there were too many words to number.
-    pub fn take_texts(&mut self) -> Option<[Interner<u8>; 2]> {
-        let texts = [
-            &mut self.cutter.vocabulary,
-            &mut self.cutter.long_separators,
-        ];
-        let mut texts = texts.map(std::mem::take);
-        texts.iter_mut().for_each(Interner::shrink_to_fit);
-        (self.distinct.items().len() < WORDS_MAX).then_some(texts)
+    /// Takes [`Sentences::of_rows`]. `None` if there were too many words to number.
+    pub fn finish(self, of_rows: Vec<u16>) -> Option<Sentences> {
+        (self.distinct.items().len() < WORDS_MAX).then(|| Sentences {
+            vocabulary: self.cutter.vocabulary,
+            long_separators: self.cutter.long_separators,
+            distinct: self.distinct.into_arena(),
+            of_rows,
+        })
     }
 }
 
@@ -223,10 +197,7 @@ impl Known {
 
 /// `None` if it is a long one that has no `number`.
 #[inline(always)]
-pub(crate) fn separator_code(
-    separator: &[u8],
-    number: impl FnOnce() -> Option<u32>,
-) -> Option<u32> {
+pub fn separator_code(separator: &[u8], number: impl FnOnce() -> Option<u32>) -> Option<u32> {
     match separator {
         &[byte] => Some(byte.into()),
         _ if separator.is_empty() || separator.contains(&SLOT) => Some(BREAK),
@@ -235,7 +206,7 @@ pub(crate) fn separator_code(
 }
 
 /// Visits every token of a phrase, with what is between it and the one before.
-pub(crate) fn for_each_word<'a>(phrase: &'a [u8], mut visit: impl FnMut(&'a [u8], &'a [u8])) {
+pub fn for_each_word<'a>(phrase: &'a [u8], mut visit: impl FnMut(&'a [u8], &'a [u8])) {
     let mut last_end = 0;
     for_each_window(phrase, |window| {
         window.for_each(window.at_least(1), |_, word| {

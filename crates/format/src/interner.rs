@@ -80,7 +80,8 @@ impl<T: Copy> Arena<T> {
         &self.items[self.starts[number as usize]..self.starts[number as usize + 1]]
     }
 
-    pub(crate) fn get_mut(&mut self, number: u32) -> &mut [T] {
+    /// The same, to be changed.
+    pub fn get_mut(&mut self, number: u32) -> &mut [T] {
         &mut self.items[self.starts[number as usize]..self.starts[number as usize + 1]]
     }
 
@@ -105,7 +106,8 @@ impl<T: Copy> Arena<T> {
         size_of_val(self.items()) + size_of_val(&self.starts[..])
     }
 
-    pub(crate) fn clear(&mut self) {
+    /// Forgets every sequence.
+    pub fn clear(&mut self) {
         self.items.clear();
         self.starts.truncate(1);
     }
@@ -162,6 +164,11 @@ impl<T: Copy + Ord + Hash> Interner<T> {
         self.arena.memory_bytes() + self.numbers.allocation_size()
     }
 
+    /// The sequences alone.
+    pub fn into_arena(self) -> Arena<T> {
+        self.arena
+    }
+
     /// The numbers, in the order of their sequences.
     pub fn sorted(&self) -> Vec<u32> {
         let mut numbers = Vec::from_iter(0..self.len());
@@ -185,7 +192,7 @@ impl<T> std::ops::Deref for Interner<T> {
 }
 
 /// Where each number stands in `order`.
-pub(crate) fn ranks(order: &[u32]) -> Vec<u32> {
+pub fn ranks(order: &[u32]) -> Vec<u32> {
     let mut ranks = vec![0; order.len()];
     (0..)
         .zip(order)
@@ -194,7 +201,7 @@ pub(crate) fn ranks(order: &[u32]) -> Vec<u32> {
 }
 
 /// A binary search of the numbers below `count`, for the first that is not before what is sought.
-pub(crate) fn partition_point(count: u32, mut is_before: impl FnMut(u32) -> bool) -> u32 {
+pub fn partition_point(count: u32, mut is_before: impl FnMut(u32) -> bool) -> u32 {
     let mut left = 0..count;
     while !left.is_empty() {
         match left.start.midpoint(left.end) {
