@@ -8,13 +8,13 @@ use arrow::{
 };
 use bytes::Bytes;
 use stratum_format::{
-    Bloom, Column, Fixed, Footer, FormatError, GroupReader, Storage,
+    Bloom, Column, Fixed, Footer, FormatError, GroupReader, Severities, Storage,
     sentences::{SentenceCutter, Sentences},
 };
 use stratum_model::{Extent, TimeRanges};
 use stratum_summary::DurationBucket;
 
-use crate::{Charge, Dictionaries, Field, Order, Usage, Words, field::number_texts};
+use crate::{Charge, Dictionaries, Field, Order, Selection, Usage, Words, field::number_texts};
 
 const ROWS_MAX: u32 = Sentences::ROWS_MAX as u32;
 /// What a part costs beside its rows.
@@ -172,6 +172,25 @@ impl Block {
             (group, row) = (group + 1, later);
         }
         (group, row)
+    }
+
+    /// Some of `rows`, which include all those that have one of `services` and one of `severities`.
+    pub fn rows_of(
+        &self,
+        services: &[String],
+        severities: Severities,
+        rows: Range<usize>,
+    ) -> Selection {
+        let segments = (services.iter()).flat_map(|it| self.footer.segments_of(it, severities));
+        let own = segments.filter(|(group, _)| self.groups.contains(group));
+        let lists = own.map(|(group, segment)| {
+            let earlier = self.footer.groups()[self.groups.start..group].iter();
+            let first: u32 = earlier.map(|it| it.rows).sum();
+            let [start, end] =
+                [segment.rows.start, segment.rows.end].map(|it| (first + it) as usize);
+            self.order().rows_stored_at(start..end)
+        });
+        Selection::of_lists(lists, rows)
     }
 
     /// Whether the part has been built. Asking for one that has not is a bug.

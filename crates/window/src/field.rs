@@ -98,22 +98,26 @@ impl Field {
         }
     }
 
-    /// Those of `rows` whose codes are in `set`.
-    pub fn select(&self, set: &CodeSet, rows: Range<usize>) -> Selection {
+    /// Those of `rows` whose codes are in `set`. It is right only for those that are `among` them.
+    pub fn select(&self, set: &CodeSet, rows: Range<usize>, among: &Selection) -> Selection {
         if self.is_constant() {
             return Selection::all_if(set.has[usize::from(self.distinct[0])]);
+        } else if let Some(few) = among.if_few(&rows) {
+            let passing = few.filter(|&row| set.has[usize::from(self.codes[row])]);
+            let passing = Vec::from_iter(passing.map(|row| row as u16));
+            return Selection::of_lists([&passing[..]].into_iter(), rows);
         }
         let codes = &self.codes[rows];
         if let Some((are_members, few)) = &set.few {
             let occurs = |code: &u16| self.distinct.binary_search(code).is_ok();
             let few = Vec::from_iter(few.iter().copied().filter(occurs));
             if few.len() <= COMPARED_CODES_MAX {
-                let among = match few.len() {
+                let equal = match few.len() {
                     0 => Selection::None,
                     all if all == self.distinct.len() => Selection::All,
                     _ => equal_to_any(codes, &few).into(),
                 };
-                return if *are_members { among } else { !among };
+                return if *are_members { equal } else { !equal };
             }
         }
         BooleanBuffer::collect_bool(codes.len(), |row| set.has[usize::from(codes[row])]).into()

@@ -40,6 +40,13 @@ impl<T: Copy + Default> Lists<T> {
     }
 }
 
+/// Where each number stands in a permutation.
+pub(crate) fn inverse(permutation: &[u16]) -> Vec<u16> {
+    let mut places = vec![0; permutation.len()];
+    (permutation.iter().zip(0..u16::MAX)).for_each(|(&it, place)| places[usize::from(it)] = place);
+    places
+}
+
 /// As `partition_point`, by exponential search: its cost follows the answer, not the length.
 #[inline]
 pub(crate) fn gallop<T>(sorted: &[T], is_before: impl Fn(&T) -> bool) -> usize {

@@ -5,13 +5,15 @@ use std::ops::Range;
 use arrow::buffer::ScalarBuffer;
 use stratum_model::{Nanos, TimeRange};
 
-use crate::lists::gallop;
+use crate::lists::{gallop, inverse};
 
 /// Each row's time, and where the file has it. Every other part has its rows in this order.
 pub struct Order {
     times: ScalarBuffer<Nanos>,
     /// Each row's number in the file, counted from the block's first row group.
     stored_rows: Vec<u16>,
+    /// The reverse. The file has its rows by service, so these are too.
+    by_stored_row: Vec<u16>,
 }
 
 impl Order {
@@ -19,9 +21,10 @@ impl Order {
     pub(crate) fn new(times: impl Iterator<Item = Nanos>) -> Self {
         let mut rows = Vec::from_iter(times.zip(0..u16::MAX));
         rows.sort_unstable_by_key(|&(time, _)| time);
-        let (times, stored_rows): (Vec<_>, _) = rows.into_iter().unzip();
+        let (times, stored_rows): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
         Self {
             times: times.into(),
+            by_stored_row: inverse(&stored_rows),
             stored_rows,
         }
     }
@@ -49,12 +52,16 @@ impl Order {
         self.stored_rows[row].into()
     }
 
+    pub(crate) fn rows_stored_at(&self, stored: Range<usize>) -> &[u16] {
+        &self.by_stored_row[stored]
+    }
+
     /// Takes a value for each row, in the order of the file.
     pub(crate) fn sorted<T: Copy>(&self, stored: &[T]) -> Vec<T> {
         Vec::from_iter(self.stored_rows.iter().map(|&it| stored[usize::from(it)]))
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
-        size_of_val(&self.times[..]) + size_of_val(&self.stored_rows[..])
+        size_of_val(&self.times[..]) + 2 * size_of_val(&self.stored_rows[..])
     }
 }

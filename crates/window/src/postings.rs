@@ -6,16 +6,20 @@
 //! length (2 bits) | has a separator (1) | separator (9), if it differs from the last posting's | gap
 //! ```
 //!
-//! Unlike a varint, that is written and read without a branch.
+//! Unlike a varint, that is written and read without a branch. A long list has *skips*, from which it can
+//! be read on.
+
+use std::ops::Range;
 
 use stratum_format::sentences::SEPARATOR_BITS;
 
-use crate::lists::Lists;
+use crate::lists::{Lists, gallop};
 
 /// A posting is a position above a separator's code.
 pub(crate) const SEPARATOR_MASK: u32 = (1 << SEPARATOR_BITS) - 1;
 /// What each list starts from.
 const BEFORE_FIRST: u32 = b' ' as u32;
+const POSTINGS_PER_SKIP: usize = 64;
 const LENGTHS: [usize; 4] = [1, 2, 3, 5];
 
 pub(crate) struct Postings {
@@ -23,12 +27,23 @@ pub(crate) struct Postings {
     bytes: Vec<u8>,
     /// One more than there are words.
     starts: Vec<u32>,
+    /// In the order of the bytes.
+    skips: Vec<Skip>,
+}
+
+/// A place in a list.
+#[derive(Clone, Copy)]
+struct Skip {
+    byte: u32,
+    /// The posting before it.
+    last: u32,
 }
 
 impl Postings {
     /// Takes a list for each of so many `words`, in the order of its positions.
     pub fn new(words: usize, lists: &Lists<u32>) -> Self {
         let (mut bytes, mut starts, mut end) = (vec![0; 8], Vec::with_capacity(words + 1), 0);
+        let mut skips = Vec::new();
         for word in 0..words {
             starts.push(end as u32);
             bytes.resize(
@@ -38,7 +53,13 @@ impl Postings {
                 0,
             );
             let mut last = BEFORE_FIRST;
-            for &posting in lists.get(word) {
+            for (number, &posting) in lists.get(word).iter().enumerate() {
+                if number > 0 && number % POSTINGS_PER_SKIP == 0 {
+                    skips.push(Skip {
+                        byte: end as u32,
+                        last,
+                    });
+                }
                 let step = u64::from(posting - (last & !SEPARATOR_MASK));
                 let is_same = u32::from((posting ^ last) & SEPARATOR_MASK == 0);
                 let code = (step >> (is_same * SEPARATOR_BITS)) << 3 | u64::from(1 - is_same) << 2;
@@ -48,15 +69,60 @@ impl Postings {
             }
         }
         starts.push(end as u32);
+        skips.shrink_to_fit();
         Self {
             bytes: bytes[..end + 8].into(),
             starts,
+            skips,
         }
     }
 
     pub fn of(&self, word: usize) -> Vec<u32> {
-        let (mut at, end) = (self.starts[word] as usize, self.starts[word + 1] as usize);
-        let (mut postings, mut posting) = (Vec::with_capacity(end - at), BEFORE_FIRST);
+        let (byte, end) = (self.starts[word], self.starts[word + 1]);
+        let mut postings = Vec::with_capacity((end - byte) as usize);
+        self.read(
+            Skip {
+                byte,
+                last: BEFORE_FIRST,
+            },
+            end,
+            &mut postings,
+        );
+        postings
+    }
+
+    /// Those at the `positions`, which are in order, and some others.
+    pub fn around(&self, word: usize, positions: &[Range<u32>]) -> Vec<u32> {
+        let (byte, end) = (self.starts[word], self.starts[word + 1]);
+        let skips = &self.skips[self.skips.partition_point(|it| it.byte < byte)..];
+        let mut skips = &skips[..gallop(skips, |it| it.byte < end)];
+        let (mut next, mut postings) = (
+            Skip {
+                byte,
+                last: BEFORE_FIRST,
+            },
+            Vec::new(),
+        );
+        for wanted in positions {
+            let before = |position| gallop(skips, |it| it.last >> SEPARATOR_BITS < position);
+            let (passed, within) = (before(wanted.start), before(wanted.end - 1));
+            let has_read = |it: &u32| it >> SEPARATOR_BITS >= wanted.end - 1;
+            if postings.last().is_some_and(has_read) {
+                continue;
+            }
+            let from = skips[..passed].last().copied().unwrap_or(next);
+            let Some(&stop) = skips.get(within) else {
+                self.read(from, end, &mut postings);
+                break;
+            };
+            self.read(from, stop.byte, &mut postings);
+            (next, skips) = (stop, &skips[within + 1..]);
+        }
+        postings
+    }
+
+    fn read(&self, from: Skip, end: u32, postings: &mut Vec<u32>) {
+        let (mut at, end, mut posting) = (from.byte as usize, end as usize, from.last);
         while at < end {
             let code = u64::from_le_bytes(*self.bytes[at..].first_chunk().expect("it has room"));
             let length = LENGTHS[code as usize % 4];
@@ -67,11 +133,10 @@ impl Postings {
             postings.push(posting);
             at += length;
         }
-        postings
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.bytes.len() + size_of_val(&self.starts[..])
+        self.bytes.len() + size_of_val(&self.starts[..]) + size_of_val(&self.skips[..])
     }
 }
 
@@ -95,6 +160,26 @@ mod tests {
             let encoded = Postings::new(3, &lists);
             for word in 0..3 {
                 prop_assert_eq!(encoded.of(word), lists.get(word));
+            }
+        }
+
+        #[test]
+        fn skipping_misses_no_wanted_posting_and_repeats_none(
+            positions in prop::collection::btree_set(0..3000u32, 0..1500),
+            bounds in prop::collection::btree_set(0..3100u32, 0..12),
+        ) {
+            let postings = positions.iter().map(|at| (at % 3 / 2, at << SEPARATOR_BITS | at % 5));
+            let lists = Lists::new(2, postings);
+            let encoded = Postings::new(2, &lists);
+            let bounds = Vec::from_iter(bounds);
+            let wanted = Vec::from_iter(bounds.as_chunks().0.iter().map(|&[start, end]| start..end));
+            let is_wanted = |it: &u32| wanted.iter().any(|range| range.contains(&(it >> SEPARATOR_BITS)));
+            for word in 0..2 {
+                let found = encoded.around(word, &wanted);
+                prop_assert!(found.is_sorted_by(|a, b| a < b));
+                prop_assert!(found.iter().all(|it| lists.get(word).contains(it)));
+                let [found, all] = [&found[..], lists.get(word)].map(|it| Vec::from_iter(it.iter().copied().filter(is_wanted)));
+                prop_assert_eq!(found, all);
             }
         }
     }

@@ -2,7 +2,12 @@
 
 use std::ops::{BitAnd, BitOr, Not, Range};
 
-use arrow::{buffer::BooleanBuffer, util::bit_iterator::BitIndexIterator};
+use arrow::{
+    array::BooleanBufferBuilder, buffer::BooleanBuffer, util::bit_iterator::BitIndexIterator,
+};
+
+/// Testing one row costs about as much as testing so many together.
+const ROWS_PER_VISIT: usize = 16;
 
 /// Rows are numbered from the start of the range. Most blocks have no match at all, or nothing else,
 /// and those cost no bitmap.
@@ -20,6 +25,41 @@ impl Selection {
     /// Every row if `passes`, and otherwise none.
     pub fn all_if(passes: bool) -> Self {
         if passes { Self::All } else { Self::None }
+    }
+
+    /// Those of `rows` that are in any of the lists, which number them from the start of the block.
+    pub(crate) fn of_lists<'a>(lists: impl Iterator<Item = &'a [u16]>, rows: Range<usize>) -> Self {
+        let mut bits = vec![0u8; rows.end.div_ceil(8)];
+        for list in lists {
+            for &row in list {
+                if let Some(byte) = bits.get_mut(usize::from(row / 8)) {
+                    *byte |= 1 << (row % 8);
+                }
+            }
+        }
+        BooleanBuffer::new(bits.into(), rows.start, rows.len()).into()
+    }
+
+    /// Its rows, numbered from the start of the block, if they are so few of `rows` that they are sooner
+    /// tested one by one.
+    pub(crate) fn if_few(&self, rows: &Range<usize>) -> Option<impl Iterator<Item = usize>> {
+        let Self::Some(bits) = self else { return None };
+        let (are_few, start) = (
+            bits.count_set_bits() * ROWS_PER_VISIT <= rows.len(),
+            rows.start,
+        );
+        are_few.then(|| bits.set_indices().map(move |row| start + row))
+    }
+
+    /// Takes a verdict for each row that it has, and keeps those that pass.
+    pub fn narrowed(&self, verdicts: &BooleanBuffer) -> Self {
+        let Self::Some(bits) = self else {
+            return verdicts.clone().into();
+        };
+        let mut passing = BooleanBufferBuilder::new(bits.len());
+        passing.append_n(bits.len(), false);
+        (bits.set_indices().zip(verdicts)).for_each(|(row, it)| passing.set_bit(row, it));
+        passing.finish().into()
     }
 
     /// Of only `rows`, which are then numbered from 0.

@@ -15,7 +15,6 @@
 
 use std::ops::Range;
 
-use arrow::buffer::BooleanBuffer;
 use stratum_format::sentences::{
     OTHER_SEPARATOR, SEPARATOR_BITS, Sentences, for_each_word, separator_code,
 };
@@ -24,7 +23,7 @@ use stratum_summary::{Interner, Phrase};
 use crate::{
     Order, Selection,
     dictionary::NULL,
-    lists::Lists,
+    lists::{Lists, gallop, inverse},
     postings::{Postings, SEPARATOR_MASK},
 };
 
@@ -43,6 +42,8 @@ pub struct Words {
     /// By sentence. The first list is of the rows that have no body.
     rows: Vec<u16>,
     rows_without_body: usize,
+    /// By row: where `rows` has it.
+    places: Vec<u16>,
 }
 
 impl Words {
@@ -78,10 +79,12 @@ impl Words {
                 })
             });
         let words = vocabulary.len() as usize;
+        let (rows_without_body, rows) = (rows.get(NULL.into()).len(), rows.into_items());
         (pages.len() <= PAGES_MAX).then(|| Self {
             postings: Postings::new(words, &Lists::new(words, postings)),
-            rows_without_body: rows.get(NULL.into()).len(),
-            rows: rows.into_items(),
+            rows_without_body,
+            places: inverse(&rows),
+            rows,
             vocabulary,
             long_separators,
             pages,
@@ -92,13 +95,18 @@ impl Words {
     pub fn with_body(&self, rows: Range<usize>) -> Selection {
         match &self.rows[..self.rows_without_body] {
             [] => Selection::All,
-            without => !self.marking([without].into_iter(), rows),
+            without => !Selection::of_lists([without].into_iter(), rows),
         }
     }
 
     /// Those of `rows` whose bodies have a phrase, which must not be one that [may be masked](Phrase::may_be_masked).
-    /// `None` if it cannot tell.
-    pub fn select(&self, phrase: &Phrase, rows: Range<usize>) -> Option<Selection> {
+    /// It is right only for those that are `among` them. `None` if it cannot tell.
+    pub fn select(
+        &self,
+        phrase: &Phrase,
+        rows: Range<usize>,
+        among: &Selection,
+    ) -> Option<Selection> {
         let (mut words, mut is_absent) = (Vec::new(), false);
         for_each_word(phrase.text(), |separator, word| {
             let code = separator_code(separator, || self.long_separators.find(separator));
@@ -119,29 +127,43 @@ impl Words {
             let Range { start, end } = self.pages[(position >> PAGE_BITS) as usize];
             &self.rows[start.into()..end.into()]
         };
+        let positions = among.if_few(&rows).map(|few| self.positions_of(few));
         let sought = |(place, (number, separator))| Sought {
             place,
-            postings: self.postings.of(number as usize),
+            postings: match &positions {
+                Some(positions) => self.postings.around(number as usize, positions),
+                None => self.postings.of(number as usize),
+            },
             separator,
         };
         let mut words = Vec::from_iter((0..).zip(words).map(sought));
         words.sort_by_key(|word| word.postings.len());
         let (rarest, others) = words.split_first()?;
         if others.is_empty() {
-            return Some(self.marking(rarest.starts().map(rows_at), rows));
+            return Some(Selection::of_lists(rarest.starts().map(rows_at), rows));
         }
         let mut starts = Vec::from_iter(rarest.starts());
         others.iter().for_each(|word| word.keep_starts(&mut starts));
-        Some(self.marking(starts.into_iter().map(rows_at), rows))
+        Some(Selection::of_lists(starts.into_iter().map(rows_at), rows))
     }
 
-    /// Those of `rows` that are in any of the lists.
-    fn marking<'a>(&self, lists: impl Iterator<Item = &'a [u16]>, rows: Range<usize>) -> Selection {
-        let mut bits = vec![0u8; self.rows.len().div_ceil(8)];
-        for list in lists {
-            (list.iter()).for_each(|&row| bits[usize::from(row / 8)] |= 1 << (row % 8));
+    /// Those of the sentences of some rows, in order. One service's are mostly together.
+    fn positions_of(&self, rows: impl Iterator<Item = usize>) -> Vec<Range<u32>> {
+        let mut places = Vec::from_iter(rows.map(|row| self.places[row]));
+        places.sort_unstable();
+        let (mut positions, mut page) = (Vec::<Range<u32>>::new(), 0);
+        for place in places {
+            page += gallop(&self.pages[page..], |it| it.end <= place);
+            let start = (page as u32) << PAGE_BITS;
+            page += gallop(&self.pages[page..], |it| it.start <= place);
+            let end = (page as u32) << PAGE_BITS;
+            match positions.last_mut() {
+                _ if start == end => {}
+                Some(last) if last.end == start => last.end = end,
+                _ => positions.push(start..end),
+            }
         }
-        BooleanBuffer::new(bits.into(), rows.start, rows.len()).into()
+        positions
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
@@ -149,7 +171,7 @@ impl Words {
             + self.long_separators.memory_bytes()
             + self.postings.memory_bytes()
             + size_of_val(&self.pages[..])
-            + size_of_val(&self.rows[..])
+            + 2 * size_of_val(&self.rows[..])
     }
 }
 
@@ -251,9 +273,24 @@ mod tests {
             let needle = Needle::new(&needle).unwrap();
             let expected = with_body.filter(|&row| needle.is_in(bodies[row].as_ref().unwrap(), &mut Vec::new()));
             if !phrase.may_be_masked() {
-                let found = words.select(&phrase, start..end).map(|it| listed(it, start..end));
+                let found = words.select(&phrase, start..end, &Selection::All).map(|it| listed(it, start..end));
                 prop_assert_eq!(found, Some(expected.collect()));
             }
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn it_finds_the_same_among_a_few_rows(
+            bodies in prop::collection::vec(prop::option::weighted(0.9, "((x|y|z|w)( |, )){0,3}((x|y|z) ){0,50}"), 200..400),
+            needle in "((x|y|z|w)( |, )){1,3}",
+            few in prop::collection::vec(0..200u16, 1..10),
+            start in 0..30usize,
+        ) {
+            let (words, phrase, rows) = (words_of(&bodies, false), Phrase::new(&needle).unwrap(), start..200);
+            let among = Selection::of_lists([&few[..]].into_iter(), rows.clone());
+            let found = |hint| listed(words.select(&phrase, rows.clone(), hint).unwrap() & among.clone(), rows.clone());
+            prop_assert_eq!(found(&among), found(&Selection::All));
         }
     }
 
@@ -261,7 +298,13 @@ mod tests {
     fn it_cannot_tell_apart_the_separators_that_have_no_code() {
         let body = |dashes| format!("x{}y", "-".repeat(dashes));
         let words = words_of(&Vec::from_iter((1..=1000).map(|it| Some(body(it)))), false);
-        let select = |dashes| words.select(&Phrase::new(&body(dashes)).unwrap(), 0..1000);
+        let select = |dashes| {
+            words.select(
+                &Phrase::new(&body(dashes)).unwrap(),
+                0..1000,
+                &Selection::All,
+            )
+        };
         assert_eq!(select(7).map(|it| listed(it, 0..1000)), Some(vec![6]));
         assert!(select(999).is_none());
     }

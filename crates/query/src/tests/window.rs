@@ -329,6 +329,33 @@ async fn stored_sentences_spare_the_bodies_and_damaged_ones_cost_only_time() {
     }
 }
 
+/// So few rows of a block are tested one by one, and their words are found by skips.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_rows_of_one_service_among_many_equal_a_full_scan() {
+    let mut fixture = new_fixture(1).await;
+    for (signal, has_late_rows) in itertools::iproduct!(Signal::ALL, [false, true]) {
+        let times = TimeRange::window(fixture.start, 200 * MINUTE);
+        let mut records =
+            Vec::from_iter((0..30_000).map(|_| record(&mut fixture.random, signal, times, IDS)));
+        for (row, Record::Log(origin, _) | Record::Span(origin, _)) in (0..).zip(&mut records) {
+            let name = Value::Text(format!("s{}", row % 40).into());
+            origin.resource.retain(|it| it.0 != "service.name");
+            origin.resource.push(("service.name".into(), name));
+        }
+        fixture.has_late_rows = has_late_rows;
+        fixture.commit(signal, records).await;
+    }
+    fixture.fan_out_with([], with_window(1 << 30));
+    let (plain, mut with_rows, mut in_window) = (fixture.plain(), 0, 0);
+    for round in 0..80 {
+        let named = format!("WHERE service IN ('s{}', 's{}') AND", round % 40, round / 2);
+        let sql = query(&mut fixture).replace("WHERE", &named);
+        with_rows += usize::from(compare(&fixture, &plain, &sql).await);
+        in_window += usize::from(cost(&fixture, &sql).await.0 > 0);
+    }
+    assert!(with_rows > 30 && in_window > 30, "{with_rows}, {in_window}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_recent_edge_of_summarized_files_comes_from_the_window() {
     let mut fixture = Fixture::new(2).await;

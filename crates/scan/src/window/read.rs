@@ -6,7 +6,7 @@ use arrow::array::{Int64Array, RecordBatch};
 use itertools::Itertools;
 use stratum_model::{Digest, Entry, TimeRange};
 use stratum_summary::Resolution;
-use stratum_window::Block;
+use stratum_window::{Block, Selection};
 use tokio::task::JoinSet;
 
 use super::{
@@ -26,6 +26,8 @@ use crate::{
 const ROWS_PER_SHARE: Threshold = Threshold::new(4 << 20);
 /// Of a share whose states are cached. The newest share changes with every flush, so it should be a small part.
 const ROWS_PER_CACHED_SHARE_MEAN: Threshold<u64> = Threshold::new(400_000);
+/// Fewer rows of a block are sooner tested than their services are found in its footer.
+const BY_SERVICE_ROWS_MIN: Threshold = Threshold::new(2048);
 /// Rows that tie with the last of the first are all found, and may be any number.
 const FOUND_ROWS_MAX: Threshold = Threshold::new(200_000);
 
@@ -130,7 +132,7 @@ impl Scan {
     /// A file's matching rows within `times`. `None` if its blocks cannot tell.
     fn matching<'a>(
         &self,
-        selector: &Selector,
+        (selector, services): (&Selector, Option<&[String]>),
         file: &'a FileRows,
         times: TimeRange,
     ) -> Result<Option<Vec<Gathered<'a>>>> {
@@ -145,7 +147,12 @@ impl Scan {
             if range.is_empty() {
                 continue;
             }
-            let Some(selection) = selector.select(block, &range, &self.query.interrupt)? else {
+            let among = match services.filter(|_| range.len() >= BY_SERVICE_ROWS_MIN.get()) {
+                Some(names) => block.rows_of(names, self.filter.severities, range.clone()),
+                None => Selection::All,
+            };
+            let Some(selection) = selector.select(block, &range, among, &self.query.interrupt)?
+            else {
                 return Ok(None);
             };
             matching.push(Gathered {
@@ -199,9 +206,12 @@ impl Scan {
         files: Vec<FileRows>,
     ) -> Result<WindowRead> {
         let (mut read, mut permit) = (WindowRead::default(), self.query.cpu_permit().await);
+        let services = self.filter.services();
         let mut aggregator = BlockAggregator::new(self, aggregation);
         for of_file in &files {
-            let Some(matching) = self.matching(selector, of_file, TimeRange::ALL)? else {
+            let Some(matching) =
+                self.matching((selector, services.as_deref()), of_file, TimeRange::ALL)?
+            else {
                 read.left.push(of_file.file);
                 continue;
             };
@@ -221,7 +231,7 @@ impl Scan {
     ) -> Result<WindowRead> {
         let top = self.top.expect("it was planned for the first rows");
         let (mut read, mut permit) = (WindowRead::default(), self.query.cpu_permit().await);
-        let top_k = TopK::new(top);
+        let (top_k, services) = (TopK::new(top), self.filter.services());
         // The best rows first, so that they rule out the others.
         let promise = |(block, rows): &(Arc<Block>, Range<usize>)| match top.first {
             First::Oldest => top.score(block.order().times()[rows.start]),
@@ -229,7 +239,12 @@ impl Scan {
         };
         files.sort_by_cached_key(|it| std::cmp::Reverse(it.rows.iter().map(promise).max()));
         for of_file in &files {
-            let Some(matching) = self.matching(selector, of_file, top.window(top_k.bar()))? else {
+            let Some(matching) = self.matching(
+                (selector, services.as_deref()),
+                of_file,
+                top.window(top_k.bar()),
+            )?
+            else {
                 read.left.push(of_file.file);
                 continue;
             };

@@ -61,9 +61,12 @@ impl Selector {
         Ok(match predicate {
             Predicate::And(parts) | Predicate::Or(parts) if !is_one_test => {
                 let parts = parts.iter().map(|it| Self::new(it, wanted, compiler));
+                let mut parts: Vec<_> = parts.try_collect()?;
+                // The others may then have only a few rows left to test.
+                parts.sort_by_key(|it| !matches!(it, Self::Fields(_)));
                 match matches!(predicate, Predicate::And(_)) == wanted {
-                    true => Self::All(parts.try_collect()?),
-                    false => Self::Any(parts.try_collect()?),
+                    true => Self::All(parts),
+                    false => Self::Any(parts),
                 }
             }
             Predicate::Not(negated) if !is_one_test => Self::new(negated, !wanted, compiler)?,
@@ -92,53 +95,64 @@ impl Selector {
         Self::Fields(FieldTest { formula, passing })
     }
 
-    /// Those of `rows` that pass. `None` if the block cannot tell.
+    /// Those that pass, of the `rows` that are selected `among` them. `None` if the block cannot tell.
     pub fn select(
         &self,
         block: &Block,
         rows: &Range<usize>,
+        among: Selection,
         interrupt: &Interrupt,
     ) -> Result<Option<Selection>> {
-        Ok(match self {
-            Self::All(parts) | Self::Any(parts) => {
-                let needs_all = matches!(self, Self::All(_));
-                let mut so_far = Selection::all_if(needs_all);
+        let passing = match self {
+            _ if matches!(among, Selection::None) => return Ok(Some(among)),
+            Self::All(parts) => {
+                let narrow = |so_far: Option<_>, part: &Self| {
+                    so_far.map_or(Ok(None), |it| part.select(block, rows, it, interrupt))
+                };
+                return parts.iter().try_fold(Some(among), narrow);
+            }
+            Self::Any(parts) => {
+                let mut so_far = Selection::None;
                 for part in parts {
-                    let Some(next) = part.select(block, rows, interrupt)? else {
-                        return Ok(None);
-                    };
-                    so_far = if needs_all {
-                        so_far & next
-                    } else {
-                        so_far | next
-                    };
-                    if let (true, Selection::None) | (false, Selection::All) = (needs_all, &so_far)
-                    {
-                        break;
+                    match part.select(block, rows, among.clone(), interrupt)? {
+                        Some(Selection::All) => return Ok(Some(among)),
+                        Some(more) => so_far = so_far | more,
+                        None => return Ok(None),
                     }
                 }
-                Some(so_far)
+                return Ok(Some(so_far));
             }
-            Self::Complement(of) => of.select(block, rows, interrupt)?.map(|it| !it),
+            Self::Complement(of) => {
+                (of.select(block, rows, among.clone(), interrupt)?).map(|it| !it)
+            }
             Self::HasBody => block.words().map(|it| it.with_body(rows.clone())),
-            Self::HasPhrase(phrase) => block.words().and_then(|it| it.select(phrase, rows.clone())),
-            Self::Fields(test) => Some(test.select(block, rows, interrupt)?),
-            Self::Rows(formula) => Some(row_by_row(formula, block, rows, interrupt)?),
-        })
+            Self::HasPhrase(phrase) => {
+                (block.words()).and_then(|it| it.select(phrase, rows.clone(), &among))
+            }
+            Self::Fields(test) => Some(test.select(block, rows, &among, interrupt)?),
+            Self::Rows(formula) => Some(row_by_row(formula, block, rows, &among, interrupt)?),
+        };
+        Ok(passing.map(|it| it & among))
     }
 }
 
 impl FieldTest {
     /// A search's `pod:x` reads an attribute and a resource's, of which rows seldom have both.
-    fn select(&self, block: &Block, rows: &Range<usize>, until: &Interrupt) -> Result<Selection> {
+    fn select(
+        &self,
+        block: &Block,
+        rows: &Range<usize>,
+        among: &Selection,
+        until: &Interrupt,
+    ) -> Result<Selection> {
         let columns = &self.formula.columns;
         let present = columns.iter().filter(|it| !block.field(it).is_null());
         let Ok(column) = present.at_most_one().map(|it| it.unwrap_or(&columns[0])) else {
-            return row_by_row(&self.formula, block, rows, until);
+            return row_by_row(&self.formula, block, rows, among, until);
         };
         let field = block.field(column);
         let passing = self.passing(column, field.dictionary(), until)?;
-        Ok(field.select(&passing, rows.clone()))
+        Ok(field.select(&passing, rows.clone(), among))
     }
 
     fn passing(
@@ -162,14 +176,15 @@ fn row_by_row(
     formula: &Formula,
     block: &Block,
     rows: &Range<usize>,
+    among: &Selection,
     interrupt: &Interrupt,
 ) -> Result<Selection> {
-    let rows = &mut Gathered {
+    let tested = &mut Gathered {
         block,
         range: rows.clone(),
-        selection: Selection::All,
+        selection: among.clone(),
     };
-    Ok(verdicts(formula, rows, interrupt)?.into())
+    Ok(among.narrowed(&verdicts(formula, tested, interrupt)?))
 }
 
 fn verdicts(test: &Formula, rows: &mut impl Columns, until: &Interrupt) -> Result<BooleanBuffer> {
