@@ -3,7 +3,9 @@
 use std::hash::Hash;
 
 use ahash::RandomState;
+use bytes::Bytes;
 use hashbrown::{HashTable, hash_table::Entry};
+use stratum_wire::{Input, WireType};
 
 /// Sequences, numbered from 0 in the order in which they were pushed.
 #[derive(Clone, Debug)]
@@ -110,6 +112,25 @@ impl<T: Copy> Arena<T> {
     pub fn clear(&mut self) {
         self.items.clear();
         self.starts.truncate(1);
+    }
+}
+
+/// As a list of byte strings or of messages, without an allocation for each.
+impl stratum_wire::Field for Arena<u8> {
+    fn put_field(&self, number: u32, out: &mut Vec<u8>) {
+        Vec::from_iter(self.iter().map(Bytes::copy_from_slice)).put_field(number, out);
+    }
+
+    fn merge(all: &mut Option<Self>, wire: WireType, from: &mut Input) -> stratum_wire::Result<()> {
+        if wire != WireType::LengthDelimited {
+            return Err(stratum_wire::Error::Malformed("a list has the wrong type"));
+        }
+        all.get_or_insert_default().push(from.delimited()?.rest());
+        Ok(())
+    }
+
+    fn absent() -> stratum_wire::Result<Self> {
+        Ok(Self::default())
     }
 }
 

@@ -44,16 +44,17 @@ pub struct Sentences {
     pub of_rows: Vec<u16>,
 }
 
-/// Each list of lists is its items, and the length of each.
 struct Stored {
-    vocabulary: (Bytes, Vec<u64>),
-    long_separators: (Bytes, Vec<u64>),
-    /// Four bytes for each word, the lowest first.
-    distinct: (Bytes, Vec<u64>),
+    vocabulary: Arena<u8>,
+    long_separators: Arena<u8>,
+    /// Those of all the sentences: four bytes each, the lowest first.
+    words: Bytes,
+    /// How many of those each sentence has.
+    lengths: Vec<u64>,
     /// 0 for a sentence that no earlier row has, which is then the next. Otherwise one more than in memory.
     of_rows: Vec<u32>,
 }
-stratum_wire::message!(Stored { 1 vocabulary, 2 long_separators, 3 distinct, 4 of_rows });
+stratum_wire::message!(Stored { 1 vocabulary, 2 long_separators, 3 words, 4 lengths, 5 of_rows });
 
 impl Sentences {
     /// So a row's number, and the number of a value or of NULL, fit 16 bits.
@@ -68,10 +69,6 @@ impl Sentences {
         let of_rows = bodies.map(|it| it.map_or(0, &mut number)).collect();
         let sentences = cutter.finish(of_rows)?;
 
-        fn lengths<T: Copy>(lists: &Arena<T>) -> Vec<u64> {
-            lists.iter().map(|it| it.len() as u64).collect()
-        }
-        let texts = |it: &Interner<u8>| (Bytes::copy_from_slice(it.items()), lengths(it));
         let words = Vec::from_iter(sentences.distinct.items().iter().map(|it| it.to_le_bytes()));
         let mut last = 0;
         let of_rows = sentences.of_rows.iter().map(|&number| {
@@ -80,9 +77,10 @@ impl Sentences {
             if is_new { 0 } else { 1 + u32::from(number) }
         });
         let plain = stratum_wire::encode(&Stored {
-            vocabulary: texts(&sentences.vocabulary),
-            long_separators: texts(&sentences.long_separators),
-            distinct: (words.into_flattened().into(), lengths(&sentences.distinct)),
+            vocabulary: sentences.vocabulary.into_arena(),
+            long_separators: sentences.long_separators.into_arena(),
+            words: words.into_flattened().into(),
+            lengths: (sentences.distinct.iter().map(|it| it.len() as u64)).collect(),
             of_rows: of_rows.collect(),
         });
         (plain.len() <= PLAIN_BYTES_MAX).then(|| compress(&plain))
@@ -102,14 +100,14 @@ impl Sentences {
         let malformed = || Damage::new("its sentences are malformed");
         let plain = decompress(stored, PLAIN_BYTES_MAX as u64)?;
         let stored: Stored = stratum_wire::decode(&plain).map_err(|_| malformed())?;
-        let texts = |(bytes, lengths): (Bytes, Vec<u64>)| {
-            let (texts, mut interner) = (Arena::cut(bytes.into(), &lengths)?, Interner::default());
+        let texts = |texts: Arena<u8>| {
+            let mut interner = Interner::default();
             let is_next = |(text, number)| interner.intern(text) == number;
             texts.iter().zip(0..).all(is_next).then_some(interner)
         };
         let vocabulary = texts(stored.vocabulary).ok_or_else(malformed)?;
         let long_separators = texts(stored.long_separators).ok_or_else(malformed)?;
-        let (words, lengths) = stored.distinct;
+        let (words, lengths) = (stored.words, stored.lengths);
         let words = Vec::from_iter(words.as_chunks().0.iter().copied().map(u32::from_le_bytes));
         let last_word = words.iter().max().map(|it| it >> SEPARATOR_BITS);
         let distinct = Arena::cut(words, &lengths).ok_or_else(malformed)?;

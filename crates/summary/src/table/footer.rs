@@ -11,7 +11,6 @@ use stratum_format::{
     derived::{self, Damage},
 };
 use stratum_model::{Entry, Extent, MINUTE, Nanos, ObjectName, TimeRange};
-use stratum_wire::{Input, WireType};
 
 use super::{Block, block::Rows, label_order};
 use crate::{Lookup, Resolution, Segment, SegmentEntry, SegmentName, interner::Arena};
@@ -67,25 +66,6 @@ pub struct Gap {
 stratum_wire::message!(Contents { 1 blocks, 2 gaps, 3 segments, 4 labels });
 stratum_wire::message!(BlockEntry { 1 first_head, 2 last_head, 3 extent, 4 labels });
 stratum_wire::message!(Gap { 1 resolution, 2 service, 3 times });
-
-/// As a list of byte strings or of messages, without an allocation for each.
-impl stratum_wire::Field for Arena<u8> {
-    fn put_field(&self, number: u32, out: &mut Vec<u8>) {
-        Vec::from_iter(self.iter().map(Bytes::copy_from_slice)).put_field(number, out);
-    }
-
-    fn merge(all: &mut Option<Self>, wire: WireType, from: &mut Input) -> stratum_wire::Result<()> {
-        if wire != WireType::LengthDelimited {
-            return Err(stratum_wire::Error::Malformed("a list has the wrong type"));
-        }
-        all.get_or_insert_default().push(from.delimited()?.rest());
-        Ok(())
-    }
-
-    fn absent() -> stratum_wire::Result<Self> {
-        Ok(Self::default())
-    }
-}
 
 impl Gap {
     pub(super) fn join(gaps: &mut Vec<Self>) {
