@@ -42,7 +42,10 @@ impl Selection {
 
     /// Its rows, numbered from the start of the block, if they are so few of `rows` that they are sooner
     /// tested one by one.
-    pub(crate) fn if_few(&self, rows: &Range<usize>) -> Option<impl Iterator<Item = usize>> {
+    pub(crate) fn if_few(
+        &self,
+        rows: &Range<usize>,
+    ) -> Option<impl Iterator<Item = usize> + use<'_>> {
         let Self::Some(bits) = self else { return None };
         let (are_few, start) = (
             bits.count_set_bits() * ROWS_PER_VISIT <= rows.len(),
