@@ -357,9 +357,10 @@ impl Footer {
         self.chunks(group, column).next().is_some()
     }
 
-    /// Whether the values of `column` repeat in the row group, if it has any.
-    pub fn has_dictionaries(&self, group: usize, column: &Column) -> bool {
-        self.chunks(group, column).all(|it| it.has_dictionary)
+    /// The stored bytes of a key's own column in a row group, if its values do not repeat there. Otherwise 0.
+    pub fn unrepeated_bytes(&self, group: usize, map: AttributeMap, key: &str) -> u32 {
+        let chunk = self.groups()[group].chunk(self.layout.shredded(map, key));
+        (chunk.filter(|it| !it.has_dictionary)).map_or(0, |it| it.extent.length)
     }
 
     /// Whether the row group has the template of each body, in [`Fixed::Template`].

@@ -284,19 +284,24 @@ async fn a_query_that_waits_keeps_the_blocks_of_its_snapshot() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_large_file_gets_no_field_of_ids() {
+async fn a_large_file_gets_no_field_that_has_an_id_in_every_row() {
     let mut fixture = new_fixture(1).await;
     let log = |row: i64| {
         let fields = [
-            ("request", format!("{row:x}")),
+            ("request", format!("{:x}", fixture.random.random::<u64>())),
             ("zone", (row % 3).to_string()),
+            ("sparse", row.to_string()),
         ];
-        log(fixture.start + row, String::new(), &fields)
+        log(
+            fixture.start + row,
+            String::new(),
+            &fields[..if row % 20 == 0 { 3 } else { 2 }],
+        )
     };
     let logs = (0..9000).map(log).collect();
     fixture.commit(Signal::Logs, logs).await;
     fixture.fan_out_with([], with_window(1 << 30));
-    for (key, files) in [("request", 0), ("zone", 1)] {
+    for (key, files) in [("request", 0), ("zone", 1), ("sparse", 1)] {
         let sql = format!("SELECT attributes['{key}'], count(*) FROM logs GROUP BY 1 ORDER BY 1");
         assert!(compare(&fixture, &fixture.plain(), &sql).await);
         assert_eq!(cost(&fixture, &sql).await.0, files, "{key}");

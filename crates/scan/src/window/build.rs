@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use stratum_format::Footer;
+use stratum_format::{Column, Footer};
 use stratum_model::{Entry, Extent};
 use stratum_store::Reads;
 use stratum_window::{Block, Charge, Dictionaries, Part, PartBuilder};
@@ -15,6 +15,8 @@ use crate::{QueryError, Resources, Result, Threshold, cpu_scheduler::pause_if_du
 const FETCHED_WITH_FOOTER_MAX: Threshold<u32> = Threshold::new(1 << 20);
 /// What is set aside for a file's blocks before any of it is fetched.
 const EXPECTED_BYTES_PER_ROW: usize = 100;
+/// A field with more bytes of values that do not repeat, such as ids, would take more memory than the words.
+const ID_BYTES_PER_ROW_MAX: usize = 4;
 
 /// What is held of one scope of a file.
 #[derive(Clone)]
@@ -88,12 +90,11 @@ impl Build {
     fn lacking(&self, Built { footer, parts, .. }: &Built, block: &Block) -> Vec<Part> {
         let is_in_scope =
             self.scope != Scope::Late || footer.late_groups().contains(&block.groups().start);
-        // Values that do not repeat, such as ids, would take more memory than all the other parts.
         let suits = |part: &&Part| match part {
-            Part::Field(column) if !self.scope.is_light(&self.file) => {
-                let is_late = |group: &usize| footer.late_groups().contains(group);
-                let mut groups = block.groups().filter(|it| !is_late(it));
-                groups.all(|group| footer.has_dictionaries(group, column))
+            Part::Field(Column::Attribute(map, key)) if !self.scope.is_light(&self.file) => {
+                let bytes = |group| footer.unrepeated_bytes(group, *map, key) as usize;
+                block.groups().map(bytes).sum::<usize>() <= ID_BYTES_PER_ROW_MAX * block.row_count()
+                    || footer.late_groups().contains(&block.groups().start)
             }
             _ => is_in_scope,
         };
