@@ -5,7 +5,7 @@
 ([true-rate.md](true-rate.md)). One record in 200 is up to an hour late, so every row group of every flushed file has a few rows that any query about the last hour must see.
 
 **The design.** Each flushed file has a home among the query nodes, which turns it once into *blocks* in memory (`crates/window`), and keeps them for a minute. A scan sends its request to each home, in one call,
-and scans only the files that the homes leave (`scan/src/window`). The late rows are [on every node](late-rows.md). The first version [collapsed under a crowd](#the-collapse), and was off by default.
+and scans only the files that the homes leave (`scan/src/window`). The late rows are [on every node](late-rows.md). The first version [collapsed under a crowd](#the-collapse), and was off by default. [The follower now builds it all](window-follower.md), so what is said below of demand, numbers and shared builds is history.
 
 All figures are from a virtual machine of 32 cores (Xeon) that compilers kept full, so the same code varied by up to a factor of two. The data is the main benchmark's recording of a fifth
 of the services. Costs for each row are from one thread that built blocks of 2M recorded logs and then searched each once, with cold caches.

@@ -255,6 +255,32 @@ async fn a_window_that_is_too_small_holds_the_newest_files_and_fetches_no_others
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_that_is_asked_about_the_newest_rows_builds_the_whole_last_minute() {
+    let (mut fixture, bucket) = (new_fixture(1).await, Arc::new(FaultyStore::default()));
+    let store = Store::from_object_store(bucket.clone());
+    for minute in 0..4 {
+        let file = (fixture.flush(Signal::Logs, 3000, minute..minute + 1, IDS)).await;
+        let bytes = fixture.store.get(&file.object, file.bytes).await.unwrap();
+        store.put(&file.object, bytes).await.unwrap();
+    }
+    let files = fixture.entries(Signal::Logs, Kind::Data).await;
+    fixture.merge(files[..3].to_vec(), false).await;
+    fixture.engine = Engine::new(fixture.catalog.clone(), store, with_window(1 << 30));
+    let since = |minute| {
+        let bound = fixture.time(minute * MINUTE);
+        COUNT.replace("WHERE", &format!("WHERE time >= {bound} AND"))
+    };
+    let (newest, all) = (since(3), since(0));
+    for _ in 0..2 {
+        assert_eq!(cost(&fixture, &newest).await, (1, 0));
+        sleep(Duration::from_secs(5)).await;
+    }
+    bucket.limit_rate(Some(1e9));
+    assert_eq!(cost(&fixture, &all).await, (4, 0));
+    assert_eq!(bucket.served_and_refused(), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_query_that_waits_keeps_the_blocks_of_its_snapshot() {
     let mut fixture = flushed_logs().await;
     fixture.fan_out_with([], with_window(1 << 30));

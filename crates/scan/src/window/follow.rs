@@ -1,5 +1,5 @@
-//! The follower, which alone builds blocks: those of new files as the change feed brings them, and those
-//! that queries have found missing.
+//! The follower, which alone builds blocks: those of new files as the change feed brings them, those of the
+//! last minute that it has missed, and those that queries have found missing.
 //!
 //! If it falls behind, it goes on with the newest files, and queries scan those that it has yet to build.
 
@@ -33,6 +33,9 @@ const LIVE_FILES_MAX: usize = 256;
 const PAUSE: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 
+/// Listing the last minute's flushed files takes some milliseconds.
+const STAND_INS_LISTED_EVERY: Duration = Duration::from_secs(2);
+
 /// The builds that are under way in one lane.
 #[derive(Default)]
 struct InFlight {
@@ -49,13 +52,17 @@ impl Window {
 
 async fn watch_catalog(resources: &Resources) {
     let window = &resources.window;
-    let mut changes = window.catalog.changes();
+    let (mut changes, mut listed) = (window.catalog.changes(), Instant::now());
     while !matches!(timeout(PAUSE_MAX, changes.changed()).await, Ok(Err(_))) {
         let tables = Vec::from_iter(window.state.lock().tables.keys().cloned());
         if !tables.is_empty()
             && let Some(snapshot) = window.catalog.local_snapshot()
         {
             (tables.iter()).for_each(|name| look(resources, &snapshot, name));
+            if listed.elapsed() >= STAND_INS_LISTED_EVERY {
+                listed = Instant::now();
+                (tables.iter()).for_each(|name| _ = backfill(resources, &snapshot, name));
+            }
             window.has_work.notify_one();
         }
         window.drop_unwanted();
@@ -105,6 +112,23 @@ fn look(resources: &Resources, snapshot: &Snapshot, name: &TableName) {
         let wanted = [Scope::Ids, Scope::All].into_iter().filter(is_wanted);
         wanted.for_each(|scope| keep(file, scope, as_stand_in));
     }
+}
+
+/// Makes due the stand-ins that this node lacks, as it does at first, and when it takes over from another.
+fn backfill(resources: &Resources, snapshot: &Snapshot, name: &TableName) -> Option<()> {
+    let window = &resources.window;
+    (window.state.lock().tables.get(name)).filter(|it| it.follows(Scope::All))?;
+    let times = TimeRange::since(window.catalog.clock().ok()?.now - RECENT);
+    let mut files = (window.catalog).before_merges(snapshot, &name.0, name.1, times);
+    files.retain(|it| !it.covered);
+    resources.cluster.keep_own(&mut files);
+    let (slots, until) = (&mut window.state.lock().slots, Instant::now() + LINGER);
+    for file in &files {
+        if let Some(slot) = slots.keep(file, Scope::All, until).filter(|it| it.is_new()) {
+            slot.make_due(Lane::Backfill);
+        }
+    }
+    Some(())
 }
 
 async fn build_due(resources: &Arc<Resources>) {

@@ -45,7 +45,7 @@ pub(super) struct Slot {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Lane {
-    /// It was named by a query that did not wait, or has yet to get a new part.
+    /// No query waits for it, and it is not new.
     Backfill,
     /// It has just been committed, or a query waits for it.
     Live,
