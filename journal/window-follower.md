@@ -31,10 +31,10 @@ The plan was to build every promoted field of every file. Measured on twelve gen
 | a label or an attribute | 10 to 50 | 2 to 7 |
 | a key of the resource | 60 to 120 | 2 to 10 |
 | **all 25 frequent fields** | **980** | **88** |
-| the eight that the benchmark's people filter and group by | 340 | 29 |
+| the eight that the benchmark's people filter and group by | 360 | 29 |
 
 Dictionaries are in those bytes. They are shared, so a full minute would have less: about 50 against 16 (c).
-All fields would so add half a core, and 3 GB to a window that needs 10 of its 12 (c). Real services have more keys than these. The same flushes also had some 1,900 rare keys, which no choice of "all" could include.
+All fields would so add half a core, and 3 GB to a window that needs 10 of its 12 (c). Real services have more keys than these. The same flushes also had some 2,000 rare keys, which no choice of "all" could include.
 
 **So the follower builds the parts that queries have named in the last ten minutes,** for late and other rows alike. Nearly every query needs late rows, so a field is mostly named long before an exact query wants it.
 A new part costs its first query a scan of the newest rows, and is then added to the blocks that are held. That is a second build of a file, which the plan did not have. It reads only the new column.
