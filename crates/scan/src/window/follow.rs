@@ -33,6 +33,8 @@ const LIVE_FILES_MAX: usize = 256;
 const PAUSE: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 
+/// Builds that nobody waits for rank with the queries that need this much CPU time.
+const BACKFILL_RANK: Duration = Duration::from_millis(300);
 /// Listing the last minute's flushed files takes some milliseconds.
 const STAND_INS_LISTED_EVERY: Duration = Duration::from_secs(2);
 
@@ -137,7 +139,7 @@ async fn build_due(resources: &Arc<Resources>) {
         for (lane, build) in take_due(resources, &mut lanes) {
             let (resources, rows) = (resources.clone(), build.scope.cost(&build.file));
             building.spawn(async move {
-                run(build, resources).await;
+                run(build, lane, resources).await;
                 (lane, rows)
             });
         }
@@ -161,7 +163,7 @@ fn take_due(resources: &Resources, lanes: &mut [InFlight; 2]) -> Vec<(Lane, Buil
         let has_room = match lane {
             _ if in_flight.rows > rows_max => false,
             Lane::Live => in_flight.files < LIVE_FILES_MAX,
-            Lane::Backfill => in_flight.files < resources.cores,
+            Lane::Backfill => in_flight.files < 2 * resources.cores,
         };
         if !has_room {
             continue;
@@ -188,12 +190,15 @@ fn take_due(resources: &Resources, lanes: &mut [InFlight; 2]) -> Vec<(Lane, Buil
 }
 
 /// It is ranked as a query of its own, and neither its memory nor its panic is any waiter's.
-async fn run(build: Build, resources: Arc<Resources>) {
+async fn run(build: Build, lane: Lane, resources: Arc<Resources>) {
     let (file, scope, account) = (
         build.file.clone(),
         build.scope,
         resources.scheduler.open_account(),
     );
+    if lane == Lane::Backfill {
+        account.rank_as(BACKFILL_RANK);
+    }
     let built = account.run(build.run(resources.clone())).await;
     let outcome = match built {
         Ok(_) => "built",

@@ -4,8 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use arrow::array::{Int64Array, RecordBatch};
 use itertools::Itertools;
-use stratum_model::{Digest, Entry, TimeRange};
-use stratum_summary::Resolution;
+use stratum_model::{Entry, TimeRange};
 use stratum_window::{Block, Selection};
 use tokio::task::JoinSet;
 
@@ -16,7 +15,7 @@ use super::{
 };
 use crate::{
     Compiler, QueryError, Result, Scan, Threshold,
-    aggregate::{Aggregation, BlockAggregator},
+    aggregate::BlockAggregator,
     reducer::Batcher,
     top_k::{First, TopK},
 };
@@ -24,8 +23,6 @@ use crate::{
 /// One task's share of a home's work, in rows within the scan's times: a few milliseconds' worth.
 /// Each share makes states of its own.
 const ROWS_PER_SHARE: Threshold = Threshold::new(4 << 20);
-/// Of a share whose states are cached. The newest share changes with every flush, so it should be a small part.
-const ROWS_PER_CACHED_SHARE_MEAN: Threshold<u64> = Threshold::new(400_000);
 /// Fewer rows of a block are sooner tested than their services are found in its footer.
 const BY_SERVICE_ROWS_MIN: Threshold = Threshold::new(2048);
 /// Rows that tie with the last of the first are all found, and may be any number.
@@ -103,20 +100,12 @@ impl Scan {
         let compiler = &mut Compiler::new(query.regexes.clone());
         let selector = Arc::new(Selector::new(&self.request.predicate, true, compiler)?);
         let mut tasks = JoinSet::new();
-        let are_cached = plan.job == Job::Aggregate && self.has_lasting_start();
-        if are_cached {
-            let order = |it: &Entry| (it.covered, it.object.began, it.object.unique);
-            held.sort_unstable_by_key(|it| order(&files[it.file].file));
-        }
-        let starts_share =
-            |it: &FileRows| are_cached && starts_cached_share(&files[it.file].file, it);
-        for share in shares(held, plan.job, starts_share) {
-            let rows = are_cached.then(|| identity(&share, &files));
+        for share in shares(held, plan.job) {
             let (scan, selector) = (self.clone(), selector.clone());
             query.account.spawn(&mut tasks, async move {
                 match plan.job {
                     Job::Find => scan.find_in_blocks(&selector, share).await,
-                    _ => scan.aggregate_share(&selector, share, rows).await,
+                    _ => scan.aggregate_blocks(&selector, share).await,
                 }
             });
         }
@@ -164,47 +153,14 @@ impl Scan {
         Ok(Some(matching))
     }
 
-    /// Whether the next viewer of a panel wants the same rows of all but the newest files. Every file has late
-    /// rows, so an exact start cuts them all.
-    fn has_lasting_start(&self) -> bool {
-        let start = self.request.times.min;
-        TimeRange::window(start, Resolution::TenSeconds.length()).min == start
-    }
-
-    /// Its states are cached if it has an [`identity`].
-    async fn aggregate_share(
+    async fn aggregate_blocks(
         &self,
         selector: &Selector,
         files: Vec<FileRows>,
-        identity: Option<Digest>,
     ) -> Result<WindowRead> {
         let Batcher::Groups(aggregation) = &*self.batcher else {
             unreachable!("it was planned for groups")
         };
-        let Some((cache, rows)) = self.query.resources.aggregate_cache.as_ref().zip(identity)
-        else {
-            return self.aggregate_blocks(aggregation, selector, files).await;
-        };
-        let key = Digest::of(("blocks", aggregation.fingerprint, rows));
-        if let Some(states) = cache.get(key) {
-            return Ok(WindowRead {
-                states,
-                ..WindowRead::default()
-            });
-        }
-        let mut read = self.aggregate_blocks(aggregation, selector, files).await?;
-        if read.left.is_empty() {
-            read.states = cache.insert(key, read.states)?;
-        }
-        Ok(read)
-    }
-
-    async fn aggregate_blocks(
-        &self,
-        aggregation: &Aggregation,
-        selector: &Selector,
-        files: Vec<FileRows>,
-    ) -> Result<WindowRead> {
         let (mut read, mut permit) = (WindowRead::default(), self.query.cpu_permit().await);
         let services = self.filter.services();
         let mut aggregator = BlockAggregator::new(self, aggregation);
@@ -261,38 +217,14 @@ impl Scan {
     }
 }
 
-/// True by chance, in proportion to the file's `rows`. As in content-defined chunking, each query then makes much
-/// the same shares, whatever its first and last file.
-fn starts_cached_share(file: &Entry, rows: &FileRows) -> bool {
-    let chance = file.object.unique.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-    chance % ROWS_PER_CACHED_SHARE_MEAN.get() < rows.row_count() as u64
-}
-
-/// Stands for exactly the rows of a share of `files`.
-fn identity(share: &[FileRows], files: &[WindowFile]) -> Digest {
-    let each = share.iter().map(|it| {
-        let rows = it.rows.iter().map(|(block, rows)| (block.groups(), rows));
-        (&files[it.file].file.object, rows.collect_vec())
-    });
-    Digest::of(each.collect_vec())
-}
-
 /// The first rows are sought by one task, so that its bar spares it most of the work.
-fn shares(
-    files: Vec<FileRows>,
-    job: Job,
-    starts_share: impl Fn(&FileRows) -> bool,
-) -> Vec<Vec<FileRows>> {
+fn shares(files: Vec<FileRows>, job: Job) -> Vec<Vec<FileRows>> {
     let (mut shares, mut rows) = (Vec::<Vec<_>>::new(), 0);
     for file in files {
         let more = file.row_count();
         rows += more;
         match shares.last_mut() {
-            Some(last)
-                if job == Job::Find || rows <= ROWS_PER_SHARE.get() && !starts_share(&file) =>
-            {
-                last.push(file)
-            }
+            Some(last) if job == Job::Find || rows <= ROWS_PER_SHARE.get() => last.push(file),
             _ => {
                 shares.push(vec![file]);
                 rows = more;
