@@ -268,7 +268,7 @@ async fn a_node_that_is_asked_about_the_newest_rows_builds_the_whole_last_minute
     fixture.engine = Engine::new(fixture.catalog.clone(), store, with_window(1 << 30));
     let since = |minute| {
         let bound = fixture.time(minute * MINUTE);
-        COUNT.replace("WHERE", &format!("WHERE time >= {bound} AND"))
+        format!("SELECT count(DISTINCT host) FROM logs WHERE time >= {bound}")
     };
     let (newest, all) = (since(3), since(0));
     for _ in 0..2 {
