@@ -264,11 +264,14 @@ async fn a_node_that_is_asked_about_the_newest_rows_builds_the_whole_last_minute
         store.put(&file.object, bytes).await.unwrap();
     }
     let files = fixture.entries(Signal::Logs, Kind::Data).await;
-    fixture.merge(files[..3].to_vec(), false).await;
+    for object in fixture.merge(files[..3].to_vec(), false).await {
+        let bytes = fixture.store.get(&object.object, object.bytes).await;
+        store.put(&object.object, bytes.unwrap()).await.unwrap();
+    }
     fixture.engine = Engine::new(fixture.catalog.clone(), store, with_window(1 << 30));
     let since = |minute| {
         let bound = fixture.time(minute * MINUTE);
-        format!("SELECT count(DISTINCT host) FROM logs WHERE time >= {bound}")
+        format!("SELECT count(DISTINCT host), count(*) FROM logs WHERE time >= {bound}")
     };
     let (newest, all) = (since(3), since(0));
     for _ in 0..2 {

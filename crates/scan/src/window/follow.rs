@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::future::join;
+use futures::join;
 use stratum_catalog::Snapshot;
 use stratum_model::{Entry, Nanos, TimeRange};
 use tokio::{
@@ -20,7 +20,7 @@ use super::{
     recent::RECENT,
     scope::{Scope, few_rows, is_small},
     slots::Lane,
-    table::TableName,
+    table::{Table, TableName},
 };
 use crate::{QueryError, Resources, Threshold};
 
@@ -48,23 +48,23 @@ struct InFlight {
 impl Window {
     /// Runs until it is dropped. A file that cannot be built is scanned, and that query reports why.
     pub async fn follow(resources: Arc<Resources>) {
-        join(watch_catalog(&resources), build_due(&resources)).await;
+        join!(
+            watch_catalog(&resources),
+            watch_stand_ins(&resources),
+            build_due(&resources)
+        );
     }
 }
 
 async fn watch_catalog(resources: &Resources) {
     let window = &resources.window;
-    let (mut changes, mut listed) = (window.catalog.changes(), Instant::now());
+    let mut changes = window.catalog.changes();
     while !matches!(timeout(PAUSE_MAX, changes.changed()).await, Ok(Err(_))) {
         let tables = Vec::from_iter(window.state.lock().tables.keys().cloned());
         if !tables.is_empty()
             && let Some(snapshot) = window.catalog.local_snapshot()
         {
             (tables.iter()).for_each(|name| look(resources, &snapshot, name));
-            if listed.elapsed() >= STAND_INS_LISTED_EVERY {
-                listed = Instant::now();
-                (tables.iter()).for_each(|name| _ = backfill(resources, &snapshot, name));
-            }
             window.has_work.notify_one();
         }
         window.drop_unwanted();
@@ -117,20 +117,34 @@ fn look(resources: &Resources, snapshot: &Snapshot, name: &TableName) {
 }
 
 /// Makes due the stand-ins that this node lacks, as it does at first, and when it takes over from another.
-fn backfill(resources: &Resources, snapshot: &Snapshot, name: &TableName) -> Option<()> {
-    let window = &resources.window;
-    (window.state.lock().tables.get(name)).filter(|it| it.follows(Scope::All))?;
-    let times = TimeRange::since(window.catalog.clock().ok()?.now - RECENT);
-    let mut files = (window.catalog).before_merges(snapshot, &name.0, name.1, times);
-    files.retain(|it| !it.covered);
-    resources.cluster.keep_own(&mut files);
-    let (slots, until) = (&mut window.state.lock().slots, Instant::now() + LINGER);
-    for file in &files {
-        if let Some(slot) = slots.keep(file, Scope::All, until).filter(|it| it.is_new()) {
-            slot.make_due(Lane::Backfill);
+async fn watch_stand_ins(resources: &Resources) {
+    let (window, catalog) = (&resources.window, &resources.window.catalog);
+    loop {
+        sleep(STAND_INS_LISTED_EVERY).await;
+        let is_followed = |it: &(_, &Table)| it.1.follows(Scope::All);
+        let tables = Vec::from_iter(
+            (window.state.lock().tables.iter().filter(is_followed)).map(|it| it.0.clone()),
+        );
+        // Merges are undone only in a confirmed snapshot.
+        if !tables.is_empty()
+            && let (Ok(snapshot), Ok(clock)) = (catalog.snapshot(None).await, catalog.clock())
+        {
+            for (tenant, signal) in &tables {
+                let times = TimeRange::since(clock.now - RECENT);
+                let mut files = catalog.before_merges(&snapshot, tenant, *signal, times);
+                files.retain(|it| !it.covered);
+                resources.cluster.keep_own(&mut files);
+                let (slots, until) = (&mut window.state.lock().slots, Instant::now() + LINGER);
+                for file in &files {
+                    if let Some(slot) = slots.keep(file, Scope::All, until).filter(|it| it.is_new())
+                    {
+                        slot.make_due(Lane::Backfill);
+                    }
+                }
+            }
+            window.has_work.notify_one();
         }
     }
-    Some(())
 }
 
 async fn build_due(resources: &Arc<Resources>) {
