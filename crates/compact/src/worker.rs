@@ -203,6 +203,7 @@ impl Worker {
             it.classes(&first.object.tenant, first.signal)
         });
         let (limits, job) = (self.limits, job.clone());
+        let keeps_longest = self.catalog.level() >= Level::LONGEST_SPANS;
         progress.wants_core.store(true, Relaxed);
         let cores = &self.cores[usize::from(progress.priority.is_live())];
         let _core = cores.acquire().await;
@@ -220,6 +221,7 @@ impl Worker {
                 Some(rows_per_second) => {
                     let options = SummaryOptions {
                         keep_since,
+                        keeps_longest,
                         rows_per_second,
                         with_timeline,
                         memory_bytes: job.summary_memory_bytes(),

@@ -8,11 +8,12 @@ use std::{collections::HashSet, ops::Range, sync::Arc};
 use futures::future::try_join_all;
 use itertools::{Either, Itertools};
 use stratum_catalog::Partition;
-use stratum_format::{Bloom, Footer, Key, KeyClass, Segment, Severities};
+use stratum_format::{Bloom, Fixed, Footer, Key, KeyClass, Segment, Severities};
 use stratum_model::{Entry, TimeRange, TimeRanges};
 use stratum_plan::{
     Postings,
     postings::{common, join_overlaps, overlaps},
+    summaries::Bound,
 };
 use tokio::task::JoinSet;
 
@@ -42,6 +43,8 @@ pub(crate) struct Candidate {
     pub windows: Vec<TimeRange>,
     /// Whether some rows have a severity that the filter rejects.
     pub has_other_severities: bool,
+    /// Summaries say that no wanted row lasts longer.
+    pub longest: i64,
 }
 
 impl Candidate {
@@ -193,9 +196,11 @@ impl Pruner {
     /// Those of its files that cannot be ruled out unread.
     pub fn files_of(&self, partition: &Partition) -> Vec<Arc<Entry>> {
         let located = self.scan.located.as_ref().filter(|_| partition.summarized);
-        let files = if located.is_some_and(|it| !it.may_be_within(partition.times)) {
+        let most = partition.file_count() / FILES_PER_SERVICE;
+        let of_located = || located?.services_within(partition.times, most);
+        let files = if located.is_some_and(|it| it.bound_within(partition.times).is_none()) {
             Vec::new()
-        } else if let Some(services) = self.few_services(partition) {
+        } else if let Some(services) = self.few_services(partition).or_else(of_located) {
             let files = services.into_iter().flat_map(|it| partition.files_of(it));
             self.judged(files.unique_by(|file| Arc::as_ptr(file)), |_| true)
         } else {
@@ -441,20 +446,23 @@ impl Pruner {
         };
         let windows = self.windows(file);
         let located = self.scan.located.as_ref().filter(|_| file.summarized);
-        let mut segments: Vec<(usize, Segment, &[TimeRange])> = segments
+        let mut segments: Vec<(usize, Segment, &[TimeRange], Bound)> = segments
             .filter(|((_, segment), _)| windows.iter().any(|window| window.overlaps(segment.times)))
             .filter(|((_, segment), ranges)| overlaps(ranges, segment.times))
-            .filter(|((_, segment), _)| {
+            .filter_map(|((group, segment), ranges)| {
                 let of_errors = segment.severities.meets(Severities::ERRORS);
-                located.is_none_or(|it| it.may_have(segment.service, of_errors, segment.times))
+                let bound = match located {
+                    Some(all) => all.bound(segment.service, of_errors, segment.times)?,
+                    None => Bound::of(segment.times),
+                };
+                Some((group, segment, ranges, bound))
             })
-            .map(|((group, segment), ranges)| (group, segment, ranges))
             .collect();
         // Late rows come after those of every service.
         segments.sort_by_key(|(group, ..)| *group);
         if !self.passes_named_services
             && let Some(verdicts) = filter.judge_services(
-                segments.iter().map(|(_, segment, _)| segment.service),
+                segments.iter().map(|it| it.1.service),
                 &self.scan.query.interrupt,
             )?
         {
@@ -462,19 +470,22 @@ impl Pruner {
             segments.retain(|_| verdicts.next() == Some(Some(true)));
         }
 
-        let of_group = |segments: &[(usize, Segment, &[TimeRange])]| {
+        let of_group = |segments: &[(usize, Segment, &[TimeRange], Bound)]| {
             let group = segments[0].0;
             let times = segments
                 .iter()
-                .fold(TimeRange::EMPTY, |times, (_, segment, _)| {
+                .fold(TimeRange::EMPTY, |times, (_, segment, ..)| {
                     times.hull(segment.times)
                 });
-            let mut wanted = common(&windows, &[times]);
+            let bound = segments.iter().map(|it| it.3).reduce(Bound::with)?;
+            // Where rows are ordered by time, their times are read anyway.
+            let is_by_time = self.scan.top.is_some_and(|it| it.column() == Fixed::Time);
+            let mut wanted = common(&windows, &[if is_by_time { bound.times } else { times }]);
             // Only an id's postings are narrow enough to be worth reading the times for.
             if self.has_found_ids {
                 let mut seen = segments
                     .iter()
-                    .flat_map(|(_, _, ranges)| common(&[times], ranges))
+                    .flat_map(|(_, _, ranges, _)| common(&[times], ranges))
                     .collect();
                 join_overlaps(&mut seen);
                 wanted = common(&wanted, &seen);
@@ -495,14 +506,15 @@ impl Pruner {
                 group,
                 rows: segments
                     .iter()
-                    .map(|(_, segment, _)| segment.rows.clone())
+                    .map(|(_, segment, ..)| segment.rows.clone())
                     .coalesce(join)
                     .collect(),
                 times,
                 windows: wanted,
+                longest: bound.longest,
                 has_other_severities: segments
                     .iter()
-                    .any(|(_, segment, _)| !segment.severities.is_within(filter.severities)),
+                    .any(|(_, segment, ..)| !segment.severities.is_within(filter.severities)),
             })
         };
         Ok(segments

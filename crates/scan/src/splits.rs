@@ -149,6 +149,7 @@ impl Morsel {
                         times,
                         windows,
                         has_other_severities,
+                        longest: _,
                     }: &_| GroupRows {
             group: *group,
             rows: rows.clone(),
@@ -257,6 +258,7 @@ impl Scan {
                 times,
                 windows,
                 has_other_severities,
+                longest: i64::MAX,
             }
         };
         let candidates = groups.into_iter().map(candidate).collect();

@@ -10,7 +10,7 @@ use arrow::array::{Array, Int64Array};
 use parking_lot::Mutex;
 use stratum_format::Fixed;
 use stratum_model::{Span, TimeRange};
-use stratum_plan::ScanRequest;
+use stratum_plan::{ScanRequest, summaries::Bound};
 
 use crate::{Threshold, pruner::Candidate};
 
@@ -104,13 +104,23 @@ impl Top {
         }
     }
 
+    /// Of rows that summaries have bounded.
+    pub fn promise_within(self, bound: Bound) -> i64 {
+        match self.first {
+            First::Slowest => bound.longest,
+            _ => self.promise(bound.times),
+        }
+    }
+
     pub fn promise_of_group(self, candidate: &Candidate) -> i64 {
         match &candidate.footer.groups()[candidate.group].durations {
             Some(stored) if self.first == First::Slowest => {
-                match Span::known_duration(*stored.start()) {
-                    Some(_) => *stored.end(),
-                    None => self.null_score.max(*stored.end()),
-                }
+                candidate
+                    .longest
+                    .min(match Span::known_duration(*stored.start()) {
+                        Some(_) => *stored.end(),
+                        None => self.null_score.max(*stored.end()),
+                    })
             }
             _ => self.promise(candidate.wanted_times()),
         }
@@ -153,7 +163,7 @@ impl TopK {
         }
     }
 
-    /// Enough matching rows are known to reach `bar`.
+    /// Enough matching rows have been read elsewhere that reach `bar`.
     pub fn raise_bar(&self, bar: i64) {
         let mut state = self.state.lock();
         state.floor = state.floor.max(bar);

@@ -1,33 +1,36 @@
 //! The first few rows, by time or by duration, with little else read.
 //!
-//! 1. Row groups are read in waves, the most promising first (`unread`). Each wave raises the bar (`top_k`),
-//!    which rules out others. How many rows it found tells how far the next should reach (`size`, `horizon`).
-//! 2. If much is left, summaries say where the matches are (`locate`). That takes as long as a wave, so the two
-//!    run side by side (`counting`). A wave waits for counts only if matches are rare, or may be in any service.
-//! 3. A row that leads now may yet be beaten, and its other columns are most of its cost. So a large
+//! 1. Summaries say where the rows may be, in two rounds of GETs for any range (`locate`). Meanwhile a first *wave*
+//!    of row groups is read, if it may well end the search: the nearest rows of named services, or those that
+//!    have no summary yet.
+//! 2. The next wave takes all that reaches the score of the last wanted row, as the counts tell it (`unread`). Where
+//!    they are exact, that wave is the last.
+//! 3. Where they are not, it is a guess how many rows must be searched. Each wave then has as many as the yield of
+//!    the one before suggests. If that is much, summaries are asked more closely first.
+//! 4. A row that leads now may yet be beaten, and its other columns are most of its cost. So a large
 //!    wave only *finds* rows. A row group is read again, for whole rows, once nothing that is unread
 //!    could beat its best. This is late materialization.
+//!
+//! Invariant: only rows that have been read raise the bar (`top_k`). Counts rule out where no row can match, and
+//! otherwise only order the work. So counts that are too high, as after a purge, cost a wave and never a row.
 
-mod counting;
-mod horizon;
+mod lists;
 mod locate;
-mod size;
-mod unopened;
+mod segments;
+mod spread;
 mod unread;
 
-use std::{mem, sync::Arc};
+use std::sync::Arc;
 
-use futures::{
-    TryStreamExt,
-    future::{OptionFuture, try_join},
-};
+use futures::{TryStreamExt, future::try_join};
+use stratum_format::Group;
 use stratum_model::{Entry, TimeRange};
+use tokio::task::JoinSet;
 
 use self::{
-    counting::Counting,
-    locate::{Locator, Unknown},
-    size::{GROWTH, GROWTH_MAX, Size},
-    unread::Unread,
+    lists::Lists,
+    locate::Locator,
+    unread::{FEW_FILES, Unread},
 };
 use crate::{
     Reducer, Result, Threshold,
@@ -36,13 +39,18 @@ use crate::{
     top_k::{First, TopK},
 };
 
-/// Files that are opened while something else is awaited, in case they are needed.
-const OPENED_AHEAD_MAX: Threshold = Threshold::new(128);
-/// A few rows say little of how often others come.
-const ROWS_TO_EXTRAPOLATE_MIN: usize = 8;
-/// A few services' segments are counted beside the first wave if their files have fewer rows than this. Larger
-/// ones cost more than the wave, which mostly makes them needless.
-const EARLY_COUNTED_ROWS_MAX: usize = 400_000_000;
+/// A first wave supposes that one row in so many passes a filter.
+const ROWS_PER_MATCH: usize = 300;
+/// It has at least so many rows. Each row group of an id has a hit or two, so those are counted instead.
+const FIRST_ROWS_MIN: Threshold = Threshold::new(30_000);
+const FIRST_GROUPS_OF_IDS: Threshold = Threshold::new(64);
+/// How many times larger a wave is than the last, if that found nothing, and at most.
+const GROWTH: f64 = 8.0;
+const GROWTH_MAX: f64 = 64.0;
+/// Fewer row groups are read sooner than counted.
+const COUNTED_GROUPS_MIN: Threshold = Threshold::new(64);
+/// Between two waves: further, by segments, and more finely.
+const RECOUNTS_MAX: usize = 3;
 
 /// The `newest` files are put to the window.
 pub(crate) async fn in_waves<O: Reducer>(
@@ -101,11 +109,21 @@ async fn find_first_rows<O: Reducer>(
 struct Waves<'a> {
     top_k: &'a TopK,
     unread: Unread,
-    counting: Counting<'a>,
-    size: Size,
-    has_asked_index: bool,
-    /// How many have been read, and whether the last had few matches.
+    locator: Locator,
+    /// The first count, while it is being fetched.
+    lists: JoinSet<Result<Vec<Lists>>>,
+    /// Whether a wave is read meanwhile.
+    starts_blind: bool,
+    /// How many have been read, and how often it has counted again since the last.
     waves: usize,
+    recounts: usize,
+    /// How much the next takes of what counts do not vouch for: rows, or for the slowest row groups.
+    guess: f64,
+    /// How much of that would end the search, by the last one's yield.
+    needed: f64,
+    /// The counts are taken to be so many times too high.
+    doubt: usize,
+    /// Whether most row groups of the last had no match.
     is_rare: bool,
 }
 
@@ -134,181 +152,179 @@ impl<'a> Waves<'a> {
         } else {
             (unindexed.await?, Vec::new())
         };
+
+        let mut unread = Unread::new(pruner, top, files, groups);
+        let is_any_left = unread.promise_above(top_k.bar()).is_some();
+        // Summaries hide ids, but a long word may pass for one.
+        let times = match unread.pruner.has_found_ids && !scan.filter.seeks_plain_words() {
+            true => TimeRange::EMPTY,
+            false => unread.summarized_times(),
+        };
+        let locator = Locator::new(scan.clone(), top, times);
+        let mut lists = JoinSet::new();
+        let could_help = match top.first {
+            _ if times.is_empty() => false,
+            First::Slowest => scan.filter.tests_more() || !unread.has_few_files(i64::MIN),
+            _ => locator.is_selective(),
+        };
+        if could_help && unread.has_summarized_groups(COUNTED_GROUPS_MIN.get()) {
+            scan.query.account.spawn(&mut lists, locator.fetch());
+        }
+        let asks_index = !scan.filter.keys_to_look_up().is_empty();
+        if is_any_left && asks_index && !starts_with_index {
+            let indexed = unread.pruner.indexed(top.window(top_k.bar())).await?;
+            unread.narrow(indexed, None).await?;
+        }
+        let guess = match (top.first, scan.filter.tests_more()) {
+            // Each of these row groups has one of the slowest, and no other has.
+            (First::Slowest, false) => top.rows,
+            (First::Slowest, true) => 3 * top.rows,
+            (_, false) => 3 * top.rows,
+            _ if unread.pruner.has_found_ids => FIRST_GROUPS_OF_IDS.get() * Group::ROWS_MAX,
+            _ => (ROWS_PER_MATCH * top.rows).max(FIRST_ROWS_MIN.get()),
+        };
+        let guess = guess.max(1) as f64;
         Ok(Self {
             top_k,
-            size: Size::first(top, &pruner),
-            has_asked_index: starts_with_index || scan.filter.keys_to_look_up().is_empty(),
+            unread,
+            locator,
+            lists,
+            // The index takes as long as the count.
+            starts_blind: top.first != First::Slowest && (starts_with_index || !asks_index),
             waves: 0,
+            recounts: 0,
+            guess,
+            needed: guess,
+            doubt: 1,
             is_rare: false,
-            unread: Unread::new(pruner, top, files, groups),
-            counting: Counting::new(Locator::new(scan, top_k)),
         })
     }
 
-    /// Nothing that is unread is above `promise`.
+    /// The score down to which the next wave is to read, if nothing that is unread is above `promise`.
+    fn floor(&self, promise: i64) -> i64 {
+        let (top, pruner) = (self.top_k.top, &self.unread.pruner);
+        let floor = match self.lists.is_empty() {
+            true => {
+                let missing = top.rows - self.top_k.count_above(promise);
+                (self.locator).horizon(promise, missing.saturating_mul(self.doubt))
+            }
+            false if pruner.names_services() => i64::MIN,
+            // Most services lack any one term, so their summarized files wait for its counts.
+            false => (top.promise(self.unread.summarized_times())).saturating_add(1),
+        };
+        floor.max(self.top_k.bar())
+    }
+
     async fn read_wave<O: Reducer>(
         &mut self,
         promise: i64,
         morsels: &mut Morsels<O>,
     ) -> Result<()> {
-        let (size, top_k, found_before) = (self.size_below(promise), self.top_k, self.top_k.len());
-        let Self {
-            unread, counting, ..
-        } = self;
+        let (top_k, floor) = (self.top_k, self.floor(promise).min(promise));
+        let (found_before, settled_before) = (top_k.len(), top_k.count_above(promise));
         let Pruner {
             scan,
             has_found_ids,
             ..
-        } = unread.pruner.clone();
-        let is_blind = self.waves == 0 && !has_found_ids && scan.located.is_none();
-        // A few services have few files, and a word may well need those of a further wave.
-        let opens_ahead = is_blind && scan.filter.reads_bodies() && unread.pruner.names_services();
-        let ahead = if opens_ahead {
-            OPENED_AHEAD_MAX.get().min(top_k.top.rows)
-        } else {
-            0
-        };
-        let read = async {
-            unread.open_for(size).await?;
-            let (wave, is_mostly_absent) =
-                unread.next_wave(size, top_k.bar(), self.is_rare).await?;
-            let (groups, size) = (wave.len(), self.size.of(&wave));
-            morsels
-                .start_wave(wave, is_blind || self.is_rare && scan.located.is_none())
-                .await?;
-            let is_open_ended = async { morsels.finish().await.map(|()| top_k.bar() == i64::MIN) };
-            unread.open_ahead(ahead, is_open_ended).await?;
-            Result::<_>::Ok((groups, size, is_mostly_absent))
-        };
-        let (groups, size, is_mostly_absent) = counting.beside(read).await?;
+        } = self.unread.pruner.clone();
+        self.unread.open_for(floor, self.guess).await?;
+        let (wave, guessed) = (self.unread.take(floor, self.guess, self.is_rare)).await?;
+        let groups = wave.len();
+        let is_blind =
+            scan.located.is_none() && (self.is_rare || self.waves == 0 && !has_found_ids);
+        morsels.start_wave(wave, is_blind).await?;
+        morsels.finish().await?;
+        scan.counters.waves.add(usize::from(groups > 0));
         scan.log_step(format_args!("wave: {} rows", top_k.len()));
-        let (found, missing) = (top_k.len() - found_before, top_k.top.rows - top_k.len());
-        self.is_rare = is_mostly_absent || missing > 0 && 2 * found <= groups;
-        self.size = size.next(found, missing);
-        self.waves += 1;
+
+        (self.waves, self.recounts) = (self.waves + 1, 0);
+        let Some(promise) = self.unread.promise_above(top_k.bar()) else {
+            return Ok(());
+        };
+        self.is_rare = top_k.len() < top_k.top.rows && 2 * (top_k.len() - found_before) <= groups;
+        if promise < floor {
+            self.doubt = self.doubt.saturating_mul(4);
+            return Ok(());
+        }
+        let settled = top_k.count_above(promise);
+        let missing = (top_k.top.rows - settled) as f64;
+        let growth = match settled.saturating_sub(settled_before) {
+            _ if groups == 0 || top_k.top.first == First::Slowest => GROWTH,
+            0 => GROWTH.max(1.5 * missing),
+            gained => (1.5 * missing / gained as f64).max(2.0),
+        };
+        let searched: f64 = guessed.iter().map(|it| it.rows_reaching(promise)).sum();
+        let searched = searched.max(self.guess);
+        (self.guess, self.needed) = (searched * growth.min(GROWTH_MAX), searched * growth);
         Ok(())
     }
 
-    /// Asks the index and summaries, if it is time to. Returns whether it waited for either.
+    /// Takes the first count, or counts again, if it is time to. Returns whether it did.
     async fn narrow(&mut self, promise: i64) -> Result<bool> {
-        let (pruner, top_k) = (self.unread.pruner.clone(), self.top_k);
-        let (filter, wanted) = (&pruner.scan.filter, top_k.top.window(top_k.bar()));
-        // The first wave of the slowest only gives a bar, and any services will do.
-        let can_wait = top_k.top.first == First::Slowest && self.waves == 0 && !filter.seeks_ids();
-        let asks_index = !can_wait && !mem::replace(&mut self.has_asked_index, true);
-        let mut size = self.size_below(promise);
-        // Only the index can tell an id from a pod, and summaries hide ids.
-        let may_be_id = asks_index && filter.seeks_ids() && !filter.seeks_plain_words();
-        if !may_be_id && !self.counting.is_under_way() && self.is_time_to_count() {
-            self.counting.start(Unknown {
-                times: self.unread.summarized_times().intersection(wanted),
-                promise,
-                expected: size.horizon,
-                waves: self.waves,
-            });
+        let is_located = self.unread.pruner.scan.located.is_some();
+        let counted = match self.lists.is_empty() {
+            false if self.waves == 0 && self.starts_blind && self.floor(promise) <= promise => {
+                return Ok(false);
+            }
+            false => self.count().await?,
+            true if self.recounts == RECOUNTS_MAX => return Ok(false),
+            // Segments are dear, and a first wave tells whether they are needed.
+            true if self.waves == 0 && !(is_located && self.locator.has_exact_lists) => {
+                return Ok(false);
+            }
+            true => match self.recount(self.floor(promise).min(promise)).await? {
+                Some(counted) => counted,
+                None => return Ok(false),
+            },
+        };
+        self.doubt = 1;
+        if counted {
+            let (located, guessed) = self.locator.located();
+            let mut pruner = self.unread.pruner.clone();
+            pruner.scan.located = Some(located.into());
+            self.unread.narrow(pruner, Some(guessed)).await?;
         }
-        self.has_asked_index |= can_wait && self.counting.is_under_way();
-        let waits =
-            self.counting.is_ready() || self.counting.is_under_way() && !self.is_wave_promising();
-        if !waits && !asks_index {
+        Ok(true)
+    }
+
+    /// False if footers have shown that too little is left for it.
+    async fn count(&mut self) -> Result<bool> {
+        let (mut lists, unread) = (std::mem::take(&mut self.lists), &mut self.unread);
+        if self.top_k.top.first == First::Slowest
+            && unread.pruner.names_services()
+            && unread.has_few_files(i64::MIN)
+        {
+            unread.open(FEW_FILES.get()).await?;
+        }
+        if !unread.has_summarized_groups(COUNTED_GROUPS_MIN.get()) {
             return Ok(false);
         }
+        let lists = lists.join_next().await.expect("it was spawned")??;
+        self.locator.take_first(lists).await.map(|()| true)
+    }
 
-        let Self {
-            unread, counting, ..
-        } = self;
-        let had_counted = counting.locator.has_counted();
-        // Until it is known which services to read, most files would be opened in vain.
-        let opens = !counting.is_ready() && (pruner.names_services() || had_counted);
-        let counted = async {
-            if opens {
-                size.files = if waits {
-                    size.files.max(OPENED_AHEAD_MAX.get())
-                } else {
-                    size.files
-                };
-                counting.beside(unread.open(size)).await?;
-                if waits && !counting.is_ready() && !unread.is_worth_counting(had_counted) {
-                    counting.abandon();
-                }
+    /// Likewise. `None` if what reaches the `floor` is not worth it.
+    async fn recount(&mut self, floor: i64) -> Result<Option<bool>> {
+        let (unread, bar) = (&mut self.unread, self.top_k.bar());
+        let needed = self.locator.worth_counting(self.needed);
+        let reach = unread.reach(floor, needed);
+        let groups = unread.groups_reaching(reach);
+        let Some(recount) = self.locator.plan(reach, unread.summarized_times(), groups) else {
+            return Ok(None);
+        };
+        self.recounts += 1;
+        let (groups_min, mut task) = (recount.groups_min, JoinSet::new());
+        let counting = self.locator.clone().recount(recount, bar);
+        unread.pruner.scan.query.account.spawn(&mut task, counting);
+        if unread.has_few_files(reach) {
+            unread.open_reaching(reach).await?;
+            let reach = unread.reach(floor, needed);
+            if unread.groups_reaching(reach) < groups_min {
+                self.recounts = RECOUNTS_MAX;
+                return Ok(Some(false));
             }
-            OptionFuture::from(waits.then(|| counting.finish()))
-                .await
-                .transpose()
-        };
-        let indexed = OptionFuture::from(asks_index.then(|| pruner.indexed(wanted)));
-        let (indexed, counted) = try_join(async { indexed.await.transpose() }, counted).await?;
-        let pruner = indexed.unwrap_or(pruner);
-        if pruner.has_found_ids {
-            self.size = Size::first(top_k.top, &pruner);
-        } else if !had_counted && self.counting.locator.sure_places() > 0 {
-            self.size = Size::LEAST;
         }
-        let counted = counted.flatten();
-        self.is_rare &= counted.is_none();
-        self.unread.narrow(pruner, counted).map(|()| true)
-    }
-
-    /// Whether the next wave may well end the search, or reads only what counts could not rule out.
-    fn is_wave_promising(&self) -> bool {
-        match self.top_k.top.first {
-            _ if self.counting.locator.has_counted() => false,
-            First::Slowest => self.waves == 0,
-            _ => self.unread.pruner.names_services() && !self.is_rare && self.waves < 2,
-        }
-    }
-
-    fn is_time_to_count(&mut self) -> bool {
-        let (pruner, locator) = (self.unread.pruner.clone(), &self.counting.locator);
-        let could_help = match self.top_k.top.first {
-            _ if !locator.has_step_after(self.waves) => false,
-            _ if pruner.has_found_ids && !pruner.scan.filter.seeks_plain_words() => false,
-            _ if locator.has_counted() => true,
-            First::Slowest => true,
-            // What is common in a service is found sooner than it is counted.
-            _ if self.waves > 0
-                && (pruner.names_services() || !pruner.scan.filter.tests_more()) =>
-            {
-                self.is_rare || self.waves > 1
-            }
-            _ if !pruner.scan.filter.tests_more() => false,
-            _ if !pruner.names_services() || locator.needs_only_terms() => true,
-            _ => !self.unread.has_summarized_rows(EARLY_COUNTED_ROWS_MAX),
-        };
-        could_help && self.unread.is_worth_counting(locator.has_counted())
-    }
-
-    /// Of the next wave, if nothing that is unread is above `promise`.
-    fn size_below(&self, promise: i64) -> Size {
-        let (top, settled) = (self.top_k.top, self.top_k.count_above(promise));
-        let locator = &self.counting.locator;
-        if top.first == First::Slowest {
-            // What counts have left is needed, but for the places that they could not judge.
-            let places = locator.sure_places();
-            return Size {
-                groups: self.size.groups.max(GROWTH * places),
-                files: self.size.files.max(GROWTH * places),
-                ..self.size
-            };
-        }
-        // With some to spare.
-        let missing = (top.rows - settled) * 3 / 2 + 1 + top.rows / 8;
-        let horizon = if locator.has_counted() {
-            locator.horizon(promise, missing)
-        } else if settled >= ROWS_TO_EXTRAPOLATE_MIN.max(missing / GROWTH_MAX) {
-            // The better half may include rows from a clock that is ahead.
-            let mut scores = self.top_k.scores();
-            let middle = *scores
-                .select_nth_unstable_by(settled / 2, |a, b| b.cmp(a))
-                .1;
-            let per_row = middle.abs_diff(promise) / settled.div_ceil(2) as u64;
-            promise.saturating_sub_unsigned(per_row.saturating_mul(missing as u64))
-        } else {
-            i64::MAX
-        };
-        Size {
-            horizon,
-            ..self.size
-        }
+        self.locator = task.join_next().await.expect("it was spawned")??;
+        Ok(Some(true))
     }
 }

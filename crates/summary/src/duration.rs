@@ -98,6 +98,49 @@ impl DurationBucket {
     }
 }
 
+/// The bucket of the longest of some spans, and whether any has a negative duration or none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Longest(pub(crate) u16);
+
+impl Longest {
+    /// As of logs, and of summaries that do not keep it. It stays so whatever it is merged with.
+    pub const UNKNOWN: Self = Self(u16::MAX);
+    /// Of no spans.
+    pub(crate) const NONE: Self = Self(0);
+    const HAS_NEGATIVE: u16 = 1 << 15;
+
+    pub(crate) fn of(bucket: DurationBucket) -> Self {
+        Self(match bucket.0 {
+            0 => Self::HAS_NEGATIVE,
+            number => number,
+        })
+    }
+
+    /// Of the spans of both.
+    #[inline]
+    pub fn with(self, other: Self) -> Self {
+        let bucket = |it: Self| it.0 & !Self::HAS_NEGATIVE;
+        Self(bucket(self).max(bucket(other)) | (self.0 | other.0) & Self::HAS_NEGATIVE)
+    }
+
+    /// No span lasts longer, if one without a duration is taken to last `null_duration`.
+    #[inline]
+    pub fn at_most(self, null_duration: i64) -> i64 {
+        let bucket = DurationBucket(self.0 & !Self::HAS_NEGATIVE);
+        match self {
+            Self::UNKNOWN => i64::MAX,
+            _ if self.0 & Self::HAS_NEGATIVE == 0 => *bucket.durations().end(),
+            _ => null_duration.max(*bucket.durations().end()),
+        }
+    }
+}
+
+impl Default for Longest {
+    fn default() -> Self {
+        Self::UNKNOWN
+    }
+}
+
 fn edge(number: i64) -> i64 {
     let edge = EDGES.get(number as usize);
     edge.and_then(|&it| it.try_into().ok()).unwrap_or(i64::MAX)

@@ -14,6 +14,7 @@
 
 use std::ops::RangeInclusive;
 
+use stratum_model::TimeRange;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Tile, resolution::Level, text::END};
@@ -104,18 +105,21 @@ pub struct Lookup {
 impl Lookup {
     /// Together these have all that a list has of a name: the sparse counts, and those of each run.
     pub(crate) fn all(list: List, name: &[u8], tile: Tile) -> impl Iterator<Item = Self> {
-        let prefix = list.prefix(list.position(name));
         let runs = tile.runs().map(|(it, times)| (Level::At(it), times));
         let levels = [(Level::Sparse, tile.times)].into_iter().chain(runs);
-        levels.map(move |(level, times)| {
-            let [first, last] = [times.min, times.max].map(|it| level.resolution().period_of(it));
-            let head = |period| [&prefix, name, &window_bytes(level, period)].concat();
-            Self {
-                heads: head(first)..=head(last),
-                periods: first..=last,
-                ticks: level.resolution().ticks(),
-            }
-        })
+        levels.map(move |(level, times)| Self::new(list, name, level, times))
+    }
+
+    /// For the periods that overlap `times`, which are of one day.
+    pub(crate) fn new(list: List, name: &[u8], level: Level, times: TimeRange) -> Self {
+        let prefix = list.prefix(list.position(name));
+        let [first, last] = [times.min, times.max].map(|it| level.resolution().period_of(it));
+        let head = |period| [&prefix, name, &window_bytes(level, period)].concat();
+        Self {
+            heads: head(first)..=head(last),
+            periods: first..=last,
+            ticks: level.resolution().ticks(),
+        }
     }
 
     /// Where in the day a stored period starts, if it is wanted.

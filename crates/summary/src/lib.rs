@@ -5,6 +5,7 @@
 //!
 //! - **By term.** For each word, phrase and field value: how many rows have it, by service and
 //!   severity, at four [`Resolution`]s of time. One look-up answers `"timed out"` for every service.
+//!   Each count of spans also says how long the [`Longest`] of them lasts.
 //! - **By service.** How many rows have each *shape*: a severity, the fields that have few values,
 //!   the stream, and the body's template or the duration. Any filter within a service can be put to
 //!   its shapes, which lie in a [`Segment`] for each hour.
@@ -48,11 +49,13 @@ pub mod timeline;
 mod truth;
 
 pub use builder::{Summarizer, SummaryOptions, Task, summarize};
-pub use duration::DurationBucket;
+pub use duration::{DurationBucket, Longest};
 pub use field::{Field, FieldValue};
 pub use interner::{Arena, Interner};
 pub use key::Lookup;
-pub use read::{Grouping, Term, TermCounts, TermLabel, TermReader, TermRows};
+pub use read::{
+    Grouping, Posting, PostingReader, Term, TermCounts, TermLabel, TermReader, TermRows,
+};
 pub use resolution::Resolution;
 pub use shapes::{
     Classes, DistinctLabels, LARGE_SEGMENT_BYTES_MIN, Label, Reading, Segment, SegmentEntry,

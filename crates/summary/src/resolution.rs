@@ -28,6 +28,12 @@ impl Resolution {
         [10 * SECOND, MINUTE, 5 * MINUTE, HOUR][self as usize]
     }
 
+    /// The whole periods that overlap `times`, which must not be empty.
+    pub fn periods_around(self, times: TimeRange) -> TimeRange {
+        let period = |time| TimeRange::window(time, self.length());
+        period(times.min).hull(period(times.max))
+    }
+
     /// The number, within its day, of the period that holds `time`.
     pub(crate) fn period_of(self, time: Nanos) -> u16 {
         (time.rem_euclid(DAY) / self.length()) as u16

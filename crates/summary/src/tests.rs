@@ -561,3 +561,84 @@ fn fuzz_blocks() {
         reader.add(&[(0, &totals)], &block, counts).is_ok()
     });
 }
+
+/// Spans of a few services and names, in [`HOURS`].
+fn summarize_spans(spans: &[(usize, Span)], rows_per_second: f64, keeps_longest: bool) -> Stored {
+    let mut rows = RowsBuilder::new(Signal::Spans);
+    for (service, span) in spans {
+        rows.set_origin(&Origin {
+            resource: vec![("service.name".into(), service.to_string().as_str().into())],
+            ..Origin::default()
+        });
+        rows.push_span(span);
+    }
+    let (entry, bytes) = stored(encode_file(&[rows.finish()]).unwrap());
+    let mut summarizer = Summarizer::new(Signal::Spans, 0).keeping_longest(keeps_longest);
+    summarizer.add_file(&entry, &bytes).unwrap();
+    stored(summarizer.finish(rows_per_second).remove(0))
+}
+
+#[test]
+fn each_span_is_in_a_posting_that_knows_its_longest_unless_an_input_did_not() {
+    let random = &mut SmallRng::seed_from_u64(9);
+    let spans = Vec::from_iter((0..12_000).map(|_| {
+        let span = Span {
+            start: random.random_range(HOURS.min..=HOURS.max),
+            name: (*["get", "get", "get", "put"].choose(random).unwrap()).into(),
+            duration_ns: random.random_range(-1..1000) << random.random_range(0..30),
+            ..Span::new(TraceId([1; 16]), SpanId([1; 8]))
+        };
+        (random.random_range(0..3), span)
+    }));
+    let name = Field::of(&stratum_format::Column::Fixed(stratum_format::Fixed::Name)).unwrap();
+    for (last_rate, last_keeps) in [(1e6, true), (1e6, false), (700.0, true), (1.0, true)] {
+        let inputs = [
+            summarize_spans(&spans[..6_000], 1e6, true),
+            summarize_spans(&spans[6_000..11_900], 1e6, true),
+            summarize_spans(&spans[11_900..], last_rate, last_keeps),
+        ];
+        let summary = stored(merge_summaries(&inputs, false).unwrap().remove(0));
+        for (resolution, value) in Resolution::ALL
+            .into_iter()
+            .zip(["get", "put", "get", "put"])
+        {
+            let (term, footer) = (Term::value(&name, value).unwrap(), footer(&summary).into());
+            let reader = PostingReader::new(footer, &[&term], HOURS, resolution, None).unwrap();
+            let mut postings = Vec::new();
+            for &extent in &reader.extents {
+                let bytes = derived::verified(&summary.0.object, &summary.1, extent).unwrap();
+                let all = stratum_format::Severities(u16::MAX);
+                reader.read(&bytes, all, &mut postings).unwrap();
+            }
+            let has = |posting: &Posting, (service, span): &(usize, Span)| {
+                reader.times_of(posting).contains(span.start)
+                    && span.name == value
+                    && reader.label(posting.label).unwrap().0 == service.to_string()
+            };
+            for (number, span) in spans.iter().enumerate().filter(|it| it.1.1.name == value) {
+                let least = match span.1.duration_ns {
+                    _ if number >= 11_900 && !last_keeps => i64::MAX,
+                    ..0 => i64::MAX - 1,
+                    duration => duration,
+                };
+                let holds =
+                    |it: &Posting| has(it, span) && it.longest.at_most(i64::MAX - 1) >= least;
+                let is_in_gap = reader.gaps.iter().any(|it| it.times.contains(span.1.start));
+                assert!(is_in_gap || postings.iter().any(holds), "{span:?}");
+            }
+            for posting in postings
+                .iter()
+                .filter(|it| last_keeps || it.longest != Longest::UNKNOWN)
+            {
+                let bucket = DurationBucket::of(posting.longest.at_most(i64::MIN));
+                let is_longest =
+                    |it: &_| has(posting, it) && DurationBucket::of(it.1.duration_ns) == bucket;
+                assert!(spans.iter().any(is_longest), "{posting:?}");
+            }
+            if last_rate == 1e6 {
+                let rows = postings.iter().map(|it| it.rows as usize).sum::<usize>();
+                assert_eq!(rows, spans.iter().filter(|it| it.1.name == value).count());
+            }
+        }
+    }
+}

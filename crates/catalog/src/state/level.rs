@@ -41,6 +41,8 @@ impl Level {
     pub const TIMELINES: Self = Self(3);
     /// A large flush of logs has the sentences of their bodies.
     pub const SENTENCES: Self = Self(3);
+    /// In summaries, each count of spans by term says how long the longest of them lasts.
+    pub const LONGEST_SPANS: Self = Self(3);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
     pub const NEWEST: Self = Self(3);
 

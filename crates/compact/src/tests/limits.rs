@@ -46,6 +46,7 @@ fn run(step: Step, inputs: &[Stored]) -> Vec<Stored> {
         Step::Summarize => {
             let options = stratum_summary::SummaryOptions {
                 keep_since: 0,
+                keeps_longest: true,
                 rows_per_second: 1e6,
                 with_timeline: false,
                 memory_bytes: job.summary_memory_bytes(),

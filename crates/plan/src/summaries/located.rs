@@ -1,10 +1,8 @@
-//! Where rows are, as counts tell it: in which services and periods.
+//! Where rows are, as counts tell it: in which services and periods, and how long they last at most.
 
 use std::collections::BTreeMap;
 
 use stratum_model::{Entry, TimeRange};
-
-use crate::postings::{join_overlaps, overlaps};
 
 /// A period that may have matching rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -14,142 +12,285 @@ pub struct Place {
     pub times: TimeRange,
     /// Whether its rows are errors, which files keep apart. `None` for either.
     pub of_errors: Option<bool>,
-    /// How many it surely has. 0 if summaries could not tell.
+    /// How many it was counted to have. 0 if summaries could not tell.
     pub rows: u64,
+    /// None of them lasts longer. If it is the greatest, nothing is known.
+    pub longest: i64,
+}
+
+impl Place {
+    /// One that may have any rows.
+    pub fn unknown(service: Option<String>, times: TimeRange) -> Self {
+        Self {
+            service,
+            times,
+            of_errors: None,
+            rows: 0,
+            longest: i64::MAX,
+        }
+    }
+
+    /// Of its rows.
+    pub fn bound(&self) -> Bound {
+        let (times, longest) = (self.times, self.longest);
+        Bound { times, longest }
+    }
+}
+
+/// What is known of the wanted rows among some others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bound {
+    /// Holds their times.
+    pub times: TimeRange,
+    /// None lasts longer.
+    pub longest: i64,
+}
+stratum_wire::message!(Bound { 1 times, 2 longest });
+
+impl Bound {
+    /// Of rows that nothing is known of, but their times.
+    pub fn of(times: TimeRange) -> Self {
+        let longest = i64::MAX;
+        Self { times, longest }
+    }
+
+    /// Of the rows of both.
+    pub fn with(self, other: Self) -> Self {
+        Self {
+            times: self.times.hull(other.times),
+            longest: self.longest.max(other.longest),
+        }
+    }
 }
 
 /// Outside these places, summarized files have no row that is wanted.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Located {
-    errors: Times,
-    others: Times,
-    /// The times of all places, in order and apart.
-    times: Vec<TimeRange>,
+    anywhere: Bounds,
+    by_service: BTreeMap<String, Bounds>,
+    /// Those of all places together.
+    all: Vec<Bound>,
 }
 
-#[derive(Debug, Default)]
-struct Times {
-    /// Each list is in order, and does not overlap itself.
-    anywhere: Vec<TimeRange>,
-    by_service: BTreeMap<String, Vec<TimeRange>>,
-}
+/// For other rows and for errors. Each list is in order, and does not overlap itself.
+type Bounds = [Vec<Bound>; 2];
 
-/// If the places surely have `rows` rows, drops those that cannot have one of the newest so many,
-/// or of the oldest, and returns true.
-pub fn keep_first(places: &mut Vec<Place>, rows: usize, newest: bool) -> bool {
-    // By the last time that each could have.
-    places.sort_unstable_by_key(|place| {
-        if newest {
-            !place.times.min
-        } else {
-            place.times.max
+/// The service, or none for any, and its two lists.
+type Sent = (Option<String>, Vec<Bound>, Vec<Bound>);
+
+struct SentLists {
+    each: Vec<Sent>,
+}
+stratum_wire::message!(SentLists { 1 each });
+stratum_wire::convert!(
+    Located as SentLists,
+    |all| {
+        let own = all.by_service.iter().map(|it| (Some(it.0.clone()), it.1));
+        let each = own.chain([(None, &all.anywhere)]);
+        let each = each.map(|(name, [others, errors])| (name, others.clone(), errors.clone()));
+        SentLists {
+            each: each.collect(),
         }
-    });
-    let mut sure = 0;
-    let is_enough = |place: &&Place| {
-        sure += place.rows;
-        sure >= rows as u64
-    };
-    let Some(last) = places.iter().find(is_enough).map(|place| place.times) else {
-        return false;
-    };
-    let within = if newest {
-        TimeRange::since(last.min)
-    } else {
-        TimeRange::until(last.max)
-    };
-    places.retain(|place| place.times.overlaps(within));
-    true
-}
+    },
+    |sent| Ok(Located::of_lists(sent.each))
+);
 
-impl FromIterator<Place> for Located {
-    fn from_iter<I: IntoIterator<Item = Place>>(places: I) -> Self {
-        let mut all = Self::default();
-        for place in places {
-            all.times.push(place.times);
-            for (times, of_errors) in [(&mut all.errors, true), (&mut all.others, false)] {
-                match &place.service {
-                    _ if place.of_errors == Some(!of_errors) => {}
-                    None => times.anywhere.push(place.times),
-                    Some(name) => times
-                        .by_service
-                        .entry(name.clone())
-                        .or_default()
-                        .push(place.times),
-                }
+impl<'a> FromIterator<&'a Place> for Located {
+    fn from_iter<I: IntoIterator<Item = &'a Place>>(places: I) -> Self {
+        let mut lists = BTreeMap::<Option<&str>, Bounds>::new();
+        for place in places.into_iter().filter(|it| !it.times.is_empty()) {
+            let both = lists.entry(place.service.as_deref()).or_default();
+            for (list, of_errors) in both.iter_mut().zip([false, true]) {
+                list.extend((place.of_errors != Some(!of_errors)).then_some(place.bound()));
             }
         }
-        for times in [&mut all.errors, &mut all.others] {
-            let lists = times.by_service.values_mut().chain([&mut times.anywhere]);
-            lists.for_each(join_overlaps);
-        }
-        join_overlaps(&mut all.times);
-        all
+        let each = lists.into_iter();
+        Self::of_lists(each.map(|(name, [others, errors])| (name.map(Into::into), others, errors)))
     }
 }
 
 impl Located {
-    /// Whether a service's summarized rows in these times may be wanted: its errors, or its others.
-    pub fn may_have(&self, service: &str, of_errors: bool, times: TimeRange) -> bool {
-        let wanted = if of_errors {
-            &self.errors
-        } else {
-            &self.others
+    fn of_lists(lists: impl IntoIterator<Item = Sent>) -> Self {
+        let mut this = Self::default();
+        for (service, others, errors) in lists {
+            let both = [others, errors].map(envelope);
+            this.all.extend(both.iter().flatten());
+            match service {
+                Some(name) => _ = this.by_service.insert(name, both),
+                None => this.anywhere = both,
+            }
+        }
+        this.all = envelope(this.all);
+        this
+    }
+
+    /// All that it says of one data file.
+    pub fn of_file(&self, file: &Entry) -> Self {
+        let times = file.times.hull();
+        let own = file.services.among(&self.by_service);
+        let each = (own.map(|it| (Some(it.0), it.1))).chain([(None, &self.anywhere)]);
+        let each =
+            each.map(|(name, both)| (name, both.each_ref().map(|it| overlapping(it, times))));
+        let each = each.filter(|(_, both)| both.iter().any(|it| !it.is_empty()));
+        Self::of_lists(
+            each.map(|(name, [others, errors])| (name.cloned(), others.into(), errors.into())),
+        )
+    }
+
+    /// Of a service's summarized rows in these times: its errors, or its others. `None` if none is wanted.
+    pub fn bound(&self, service: &str, of_errors: bool, times: TimeRange) -> Option<Bound> {
+        let lists = self
+            .by_service
+            .get(service)
+            .into_iter()
+            .chain([&self.anywhere]);
+        let each = lists.filter_map(|it| bound_of(&it[usize::from(of_errors)], times));
+        each.reduce(Bound::with)
+    }
+
+    /// The same for any service.
+    pub fn bound_within(&self, times: TimeRange) -> Option<Bound> {
+        bound_of(&self.all, times)
+    }
+
+    /// The same for the rows of another count's place.
+    pub fn bound_of(&self, place: &Place) -> Option<Bound> {
+        let Some(service) = &place.service else {
+            return self.bound_within(place.times);
         };
-        let of_service = wanted.by_service.get(service);
-        overlaps(&wanted.anywhere, times) || of_service.is_some_and(|its| overlaps(its, times))
+        let both = [false, true]
+            .into_iter()
+            .filter(|&it| place.of_errors != Some(!it));
+        (both.filter_map(|it| self.bound(service, it, place.times))).reduce(Bound::with)
     }
 
-    /// Whether any summarized row in these times may be.
-    pub fn may_be_within(&self, times: TimeRange) -> bool {
-        overlaps(&self.times, times)
+    /// The same for a data file's rows in these times.
+    pub fn bound_in(&self, file: &Entry, times: TimeRange) -> Option<Bound> {
+        self.bounds_in(file, times).reduce(Bound::with)
     }
 
-    /// Whether any row of a data file may be.
+    /// Whether any row of a data file may be wanted.
     pub fn may_be_in(&self, file: &Entry) -> bool {
-        let meets = |ranges: &[TimeRange]| {
-            let mut of_file = file.times.ranges().iter();
-            of_file.any(|&times| overlaps(ranges, times))
-        };
-        let has_any = |wanted: &Times| {
-            let mut services = file.services.among(&wanted.by_service);
-            meets(&wanted.anywhere) || services.any(|(_, its)| meets(its))
-        };
-        !file.summarized || meets(&self.times) && (has_any(&self.errors) || has_any(&self.others))
+        self.bounds_in(file, TimeRange::ALL).next().is_some()
     }
+
+    fn bounds_in<'a>(&'a self, file: &'a Entry, times: TimeRange) -> impl Iterator<Item = Bound> {
+        let ranges = (file.times.ranges().iter()).map(move |it| it.intersection(times));
+        let ranges = ranges.filter(|it| !it.is_empty());
+        let uncounted = ranges.clone().filter(|_| !file.summarized).map(Bound::of);
+        let counted =
+            ranges.filter(|it| file.summarized && !overlapping(&self.all, *it).is_empty());
+        uncounted.chain(counted.flat_map(move |times| {
+            let own = file.services.among(&self.by_service).map(|it| it.1);
+            let lists = [&self.anywhere].into_iter().chain(own).flatten();
+            lists.filter_map(move |it| bound_of(it, times))
+        }))
+    }
+
+    /// The only services that may have a wanted row in these times, unless there are over `most`.
+    pub fn services_within(&self, times: TimeRange, most: usize) -> Option<Vec<&str>> {
+        let present = self.by_service.iter().filter(|it| has_any(it.1, times));
+        let names = Vec::from_iter(present.map(|it| it.0.as_str()).take(most + 1));
+        (names.len() <= most && !self.may_be_anywhere(times)).then_some(names)
+    }
+
+    /// Whether any service may have a wanted row in these times.
+    pub fn may_be_anywhere(&self, times: TimeRange) -> bool {
+        has_any(&self.anywhere, times)
+    }
+}
+
+fn has_any(both: &Bounds, times: TimeRange) -> bool {
+    both.iter().any(|it| !overlapping(it, times).is_empty())
+}
+
+fn overlapping(sorted: &[Bound], times: TimeRange) -> &[Bound] {
+    let rest = &sorted[sorted.partition_point(|it| it.times.max < times.min)..];
+    &rest[..rest.partition_point(|it| it.times.min <= times.max && !times.is_empty())]
+}
+
+fn bound_of(sorted: &[Bound], times: TimeRange) -> Option<Bound> {
+    let (mut longest, all) = (i64::MIN, overlapping(sorted, times));
+    let times = all
+        .first()?
+        .times
+        .hull(all.last()?.times)
+        .intersection(times);
+    // Where durations were not counted, the first says all.
+    all.iter().any(|it| {
+        longest = longest.max(it.longest);
+        longest == i64::MAX
+    });
+    Some(Bound { times, longest })
+}
+
+/// The same times, in order and without overlaps, each with the longest of all the bounds that have it.
+fn envelope(mut bounds: Vec<Bound>) -> Vec<Bound> {
+    bounds.sort_unstable_by_key(|it| std::cmp::Reverse(it.times.min));
+    let (mut all, mut begun) = (Vec::<Bound>::new(), std::collections::BinaryHeap::new());
+    // The first time that is not done with.
+    let mut next = Some(i64::MIN);
+    while let Some(min) = next {
+        while let Some(it) = bounds.pop_if(|it| it.times.min <= min) {
+            begun.push((it.longest, it.times.max));
+        }
+        while begun.peek().is_some_and(|it| it.1 < min) {
+            begun.pop();
+        }
+        next = bounds.last().map(|it| it.times.min);
+        let Some(&(longest, max)) = begun.peek() else {
+            continue;
+        };
+        let max = next.map_or(max, |it| max.min(it - 1));
+        match all.last_mut() {
+            Some(last) if last.longest == longest && last.times.max == min - 1 => {
+                last.times.max = max
+            }
+            _ => all.push(Bound {
+                times: TimeRange { min, max },
+                longest,
+            }),
+        }
+        next = max.checked_add(1);
+    }
+    all
 }
 
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
+
     use super::*;
 
-    #[test]
-    fn keeps_every_place_that_could_beat_the_last_sure_row() {
-        let check = |rows, newest, expected: Option<&[i64]>| {
-            let place = |(min, max, rows)| Place {
-                service: None,
-                times: TimeRange { min, max },
-                of_errors: None,
-                rows,
-            };
-            let mut places = [
-                (0, 9, 5),
-                (10, 19, 0),
-                (20, 29, 2),
-                (25, 26, 1),
-                (30, 39, 0),
-            ]
-            .map(place)
-            .to_vec();
-            let is_cut = keep_first(&mut places, rows, newest);
-            let mut starts: Vec<_> = places.iter().map(|place| place.times.min).collect();
-            starts.sort_unstable();
-            assert_eq!(is_cut.then_some(&starts[..]), expected);
-        };
-        check(1, true, Some(&[20, 25, 30]));
-        check(4, true, Some(&[0, 10, 20, 25, 30]));
-        check(5, false, Some(&[0]));
-        check(6, false, Some(&[0, 10, 20, 25]));
-        check(9, true, None);
+    fn range() -> impl Strategy<Value = TimeRange> {
+        let time = || prop_oneof![9 => 0..40i64, 1 => Just(i64::MIN), 1 => Just(i64::MAX)];
+        (time(), time()).prop_map(|(one, other)| TimeRange::at(one).hull(TimeRange::at(other)))
+    }
+
+    fn place() -> impl Strategy<Value = Place> {
+        let service = prop::option::weighted(0.8, "[ab]");
+        (service, range(), any::<Option<bool>>(), 0..5i64).prop_map(
+            |(service, times, of_errors, longest)| Place {
+                of_errors,
+                longest,
+                ..Place::unknown(service, times)
+            },
+        )
+    }
+
+    proptest! {
+        #[test]
+        fn a_bound_is_that_of_the_places_that_it_meets(
+            places in prop::collection::vec(place(), 0..12), times in range(), of_errors: bool,
+        ) {
+            let own = places.iter().filter(|it| {
+                it.service.as_deref() != Some("b") && it.of_errors != Some(!of_errors) && it.times.overlaps(times)
+            });
+            let each = own.map(|it| Bound { times: it.times.intersection(times), longest: it.longest });
+            let located = Located::from_iter(&places);
+            prop_assert_eq!(located.bound("a", of_errors, times), each.clone().reduce(Bound::with));
+            let (sent,): (Located,) = stratum_wire::decode(&stratum_wire::encode(&(located,))).unwrap();
+            prop_assert_eq!(sent.bound("a", of_errors, times), each.reduce(Bound::with));
+        }
     }
 }

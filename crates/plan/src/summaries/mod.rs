@@ -13,6 +13,7 @@
 //! room for "maybe" (`test`). The same tests are put to `timelines`, for the times beside the tiles.
 
 mod accounts;
+mod covers;
 mod located;
 mod pending;
 mod terms;
@@ -26,7 +27,8 @@ pub use stratum_summary::{Periods, Tile};
 
 pub use self::{
     accounts::{Miscounted, PeriodAccounts},
-    located::{Located, Place, keep_first},
+    covers::Covers,
+    located::{Bound, Located, Place},
     pending::Pending,
     terms::TermJudge,
     test::{Leaf, LeafKind, Test},

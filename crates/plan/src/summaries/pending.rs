@@ -79,14 +79,9 @@ impl Pending {
                 let has = move |number: usize| number < PERIODS_MAX && periods.contains(number);
                 let firsts =
                     (0..PERIODS_MAX).filter(move |&it| has(it) && (it == 0 || !has(it - 1)));
-                firsts.map(move |first| Place {
-                    service: service.cloned(),
-                    times: tile.times_of(
-                        first,
-                        first + (first + 1..).take_while(|&it| has(it)).count(),
-                    ),
-                    of_errors: None,
-                    rows: 0,
+                firsts.map(move |first| {
+                    let last = first + (first + 1..).take_while(|&it| has(it)).count();
+                    Place::unknown(service.cloned(), tile.times_of(first, last))
                 })
             })
     }

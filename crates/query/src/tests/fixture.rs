@@ -49,6 +49,8 @@ pub struct Fixture {
     pub summarizes: bool,
     /// Whether the next summaries come with timelines.
     pub writes_timelines: bool,
+    /// Whether the next summaries say nothing of the longest spans, as those of release 0.3.
+    pub forgets_longest: bool,
     /// The rate that the next summaries are made for, which decides what gaps they have.
     pub rows_per_second: Option<f64>,
 }
@@ -120,6 +122,7 @@ impl Fixture {
             forgets_nested_keys: false,
             summarizes: false,
             writes_timelines: false,
+            forgets_longest: false,
             rows_per_second: None,
             catalog,
             store,
@@ -229,7 +232,7 @@ impl Fixture {
         let mut outputs = outputs.unwrap();
         if summarizes && inputs[0].object.kind == Kind::Data {
             let mut summarizer =
-                Summarizer::new(inputs[0].signal, 0).writing_timeline(self.writes_timelines);
+                Summarizer::new(inputs[0].signal, 0).writing_timeline(self.writes_timelines).keeping_longest(!self.forgets_longest);
             for (entry, bytes) in whole.iter().filter(|(entry, _)| !entry.summarized) {
                 summarizer.add_file(entry, bytes).unwrap();
             }

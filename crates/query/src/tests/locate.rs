@@ -45,19 +45,20 @@ async fn fixture(seed: u64, files: i64, rows: usize, apart: Nanos) -> Fixture {
 async fn only_the_files_that_have_them_are_read() {
     let fixture = fixture(1, 100, 1500, 50 * MINUTE).await;
     let plain = fixture.plain();
-    // A first wave reads eight row groups. The file that is not summarized cannot be ruled out.
+    // The file that is not summarized cannot be ruled out.
     for (sql, files_max) in [
         (
             "SELECT span_id FROM logs WHERE has_token(body, 'scorched') ORDER BY time DESC LIMIT 10",
-            8 + 2,
+            3 + 1,
         ),
         (
             "SELECT span_id FROM logs WHERE has_token(body, 'is scorched') ORDER BY time LIMIT 5",
-            8 + 2,
+            2 + 1,
         ),
+        // So few files have the rarer word that they are read sooner than their segments.
         (
             "SELECT span_id FROM logs WHERE has_token(body, 'scorched') AND has_token(body, 'ok') ORDER BY time DESC LIMIT 10",
-            8,
+            100 / 7 + 1,
         ),
         (
             "SELECT span_id FROM spans ORDER BY duration_ns DESC LIMIT 4",

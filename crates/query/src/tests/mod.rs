@@ -31,4 +31,5 @@ mod tiny_files;
 mod traces;
 mod undecodable;
 mod unended;
+mod waves;
 mod window;

@@ -6,7 +6,7 @@ use std::thread;
 use stratum_model::{MINUTE, SECOND};
 
 use super::{
-    edges, fixture::Fixture, locate, peers::Conduct::Sound, random, summaries, timelines, window,
+    edges, fixture::Fixture, locate, peers::Conduct::Sound, random, summaries, timelines, waves, window,
 };
 
 fn with_tiny_thresholds(check: impl AsyncFn(u64) + Sync) {
@@ -62,4 +62,9 @@ fn located_rows_are_those_of_a_full_scan() {
     with_tiny_thresholds(async |seed| {
         locate::check(seed, [20 * SECOND, 90 * MINUTE][seed as usize % 2]).await;
     });
+}
+
+#[test]
+fn the_first_rows_are_those_of_a_full_scan_whatever_summaries_lack() {
+    with_tiny_thresholds(async |seed| _ = waves::check(seed).await);
 }

@@ -130,7 +130,7 @@ impl Scan {
             scan.located = located.map(Arc::new);
             Ok(scan.read_summarized(aggregation))
         };
-        let located = Some(passing.into_iter().collect());
+        let located = Some(passing.iter().collect());
         if names.is_empty() {
             return read(predicate.clone(), located);
         }
@@ -152,10 +152,9 @@ impl Scan {
         let request = ScanRequest::new(signal, times, predicate.clone(), output);
         let scan = Scan::new(self.query.clone(), request, self.counters.clone())?;
         let place = |service, of_errors, rows| Place {
-            service,
-            times,
             of_errors,
             rows,
+            ..Place::unknown(service, times)
         };
         // There is no plan if the start of the period has expired.
         let (Some(plan), Batcher::Groups(aggregation)) =

@@ -1,556 +1,438 @@
-//! Finds rows by their counts: the newest few that match, or the slowest.
+//! What summaries have said of where a scan's first rows are, and what more they could say.
 //!
-//! Footers cannot say where a rare word is, or a slow span of one host, without every file being
-//! opened. Summaries can count them by service, severity and period, and rows then need be read only where a
-//! count is not zero, or where summaries could not tell.
+//! Footers cannot say where a rare word is, or a slow span of one host, without every file being opened. The lists
+//! of the predicate's terms can (`lists`). For one term that is exact, and nearly always all that is asked.
+//! If the places that lead still have many row groups, they are counted again:
 //!
-//! 1. For the newest or the oldest, count the nearest times by ten seconds, and then by the hour a day, a
-//!    month and the rest, until there are enough. For the slowest, count by the hour and by duration, and only
-//!    what reaches the bar. That gives a duration which enough spans reach, and so a higher bar (`slowest`).
-//! 2. Count the hours that are needed again, by ten seconds.
+//! | the places | of one term | of any other predicate |
+//! |---|---|---|
+//! | were not counted, or only for each term apart | more of its lists | their segments (`segments`) |
+//! | are long periods | its lists for those hours, more finely | their segments, by ten seconds |
 //!
-//! Invariant: this only narrows a scan, which still tests every row that it reads. Files that are
-//! not summarized are read as ever.
+//! Invariant: each unread summarized row that passes, and could reach the bar, is in a place.
 
-mod slowest;
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
-use std::{collections::BTreeMap, mem, sync::Arc};
-
-use arrow::{
-    array::{Array, AsArray, RecordBatch},
-    datatypes::{Int64Type, TimestampNanosecondType},
-};
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::future::try_join_all;
 use itertools::Itertools;
-use stratum_format::Severity;
-use stratum_model::{DAY, HOUR, Nanos, SECOND, TimeRange};
-use stratum_plan::{
-    Comparison, Fixed, Measure, Output, Predicate, Scalar, ScanRequest,
-    summaries::{Located, Place, SummaryPlan, keep_first},
-};
-use stratum_summary::DurationBucket;
+use stratum_model::{DAY, HOUR, MINUTE, Nanos, SECOND, TimeRange};
+use stratum_plan::summaries::{Covers, Located, Place};
+use stratum_summary::{DurationBucket, Resolution};
 
-pub(super) use self::slowest::Tier;
-use super::horizon::Spread;
+use super::{
+    COUNTED_GROUPS_MIN,
+    lists::{Budget, Counted, Lists, Slice},
+    segments::Question,
+    spread::Spread,
+};
 use crate::{
     Result, Scan, Threshold,
-    aggregate::{SummaryScan, Unsettled, counts_of_values},
-    reducer::Batcher,
-    top_k::{First, TopK},
+    top_k::{First, Top},
 };
 
-/// The finest period that summaries count by.
-const FINEST: Nanos = 10 * SECOND;
-/// How many times as many days each stage counts as the last.
-const GROWTH: Nanos = 32;
-/// In a few services, a round trip costs more than the finer counts of so long a time.
-const SHORT: Nanos = 3 * HOUR;
-/// A common word has a count in every period of thousands of services, and enough rows in one period.
-const SHORT_IN_ANY_SERVICE: Nanos = 20 * SECOND;
-/// Each costs a few requests. Rows that are spread over more are left to footers and bloom filters.
-const REFINED_HOURS_MAX: Threshold = Threshold::new(48);
+/// A range is cut into slices that grow with their distance. Each has at least this length, and ends with such a period.
+const SLICES: [(Nanos, Nanos); 5] = [
+    (20 * SECOND, MINUTE),
+    (5 * MINUTE, 5 * MINUTE),
+    (HOUR, HOUR),
+    (DAY, HOUR),
+    (7 * DAY, HOUR),
+];
+/// See [`Budget`]. They are for a slice, for a first count, and for a later one.
+const SLICE_BLOCKS: Threshold = Threshold::new(12);
+const FIRST_BLOCKS: Threshold = Threshold::new(48);
+const LATER_BLOCKS: Threshold = Threshold::new(256);
+/// Spread over the nodes, fewer row groups are read in the time of a round or two.
+const RECOUNTED_GROUPS_MIN: Threshold = Threshold::new(512);
+/// Ten seconds need a segment's base, which has nearly a cell for each row. More are first counted by the hour.
+const FINELY_COUNTED_GROUPS_MAX: Threshold = Threshold::new(4096);
+/// Each costs a few requests.
+const FINELY_COUNTED_HOURS_MAX: Threshold = Threshold::new(48);
+/// One service's hour costs at least as much as filtering this many row groups.
+const GROUPS_PER_SEGMENT: Threshold = Threshold::new(3);
 /// With more, naming them would save no reads.
-const NAMED_SERVICES_MAX: Threshold = Threshold::new(100);
-/// As at the two ends of an exact range.
-const UNSURE_PLACES_FEW: usize = 2;
-/// With its service's name, and what [`Located`] makes of it.
-const BYTES_PER_PLACE: usize = 160;
+const NAMED_SERVICES_MAX: Threshold = Threshold::new(128);
 
-/// Some rows of a place. If they are spans that were counted by duration, the least that each lasts.
-type Counted = (Place, Option<i64>);
+/// What more summaries could say of a place.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Uncounted,
+    Coarse,
+    Final,
+}
 
-/// Counts a scan's rows in steps, each of which says more closely where the first are.
 #[derive(Clone)]
-pub(super) struct Locator<'a> {
+pub(super) struct Locator {
     scan: Scan,
-    top_k: &'a TopK,
-    next: Step,
-    /// Those of the rows that pass, once they have been counted.
-    places: Option<Arc<[Counted]>>,
-    /// How many of the first rows are in the times that were first counted, or after them.
-    missing: usize,
+    top: Top,
+    covers: Arc<Covers>,
+    /// Whether lists say all that segments could.
+    pub has_exact_lists: bool,
+    places: Vec<(Place, Stage)>,
 }
 
-#[derive(Clone)]
-enum Step {
-    /// For the slowest in any service: which services have a value.
-    FindServices(Predicate),
-    /// Then how slow any spans of those are, or of all.
-    Bound(Option<Arc<slowest::Services>>),
-    /// Then, if a wave after so many has left much, those services' hours.
-    CountBounded(Arc<[Counted]>, usize),
-    Count,
-    Refine,
-    Done,
+/// A further count.
+pub(super) struct Recount {
+    /// It is not worth its rounds for fewer row groups.
+    pub groups_min: usize,
+    /// That of the places which it replaces.
+    stage: Stage,
+    slices: Vec<Slice>,
+    /// For segments.
+    resolution: Resolution,
 }
 
-/// What is still unread when a step begins.
-#[derive(Clone, Copy)]
-pub(super) struct Unknown {
-    /// Holds its summarized rows.
-    pub times: TimeRange,
-    /// None of it is above this.
-    pub promise: i64,
-    /// Enough rows should reach this score, unless it is the greatest.
-    pub expected: i64,
-    /// So many have been read.
-    pub waves: usize,
-}
-
-/// What a step has learnt.
-pub(super) struct Narrowing {
-    pub located: Arc<Located>,
-    /// If there are any, they share all those places, the most promising first.
-    pub tiers: Vec<Tier>,
-}
-
-impl Narrowing {
-    fn to(places: &[Counted]) -> Self {
+impl Locator {
+    /// The unread summarized rows are in `times`.
+    pub fn new(scan: Scan, top: Top, times: TimeRange) -> Self {
+        let covers = Arc::new(Covers::of(&scan.request.predicate, scan.request.signal));
+        let all = (!times.is_empty()).then(|| Resolution::TenSeconds.periods_around(times));
         Self {
-            located: Arc::new(places.iter().map(|it| it.0.clone()).collect()),
-            tiers: Vec::new(),
-        }
-    }
-}
-
-/// What to count, by service, period and severity.
-#[derive(Clone)]
-struct Question {
-    predicate: Predicate,
-    times: TimeRange,
-    /// Of the periods.
-    width: Nanos,
-    /// Unless it is 0, spans are counted by duration too, and only those that may reach the bar. A place's
-    /// faster spans are then counted with the last of so many of its slowest buckets.
-    buckets_max: usize,
-}
-
-impl Question {
-    fn in_services(self, names: &[String]) -> Self {
-        Self {
-            predicate: Predicate::all([self.predicate, is_among(names)]),
-            ..self
-        }
-    }
-}
-
-fn is_among(services: &[String]) -> Predicate {
-    let names = services.iter().map(|name| name.as_str().into());
-    Predicate::In(Fixed::Service.into(), names.collect())
-}
-
-impl<'a> Locator<'a> {
-    pub fn new(scan: Scan, top_k: &'a TopK) -> Self {
-        let mut locator = Self {
+            has_exact_lists: covers.is_exact,
+            places: Vec::from_iter(all.map(|it| (Place::unknown(None, it), Stage::Uncounted))),
             scan,
-            top_k,
-            next: Step::Count,
-            places: None,
-            missing: top_k.top.rows,
+            top,
+            covers,
+        }
+    }
+
+    /// Whether lists tell the matching rows of a service from its others.
+    pub fn is_selective(&self) -> bool {
+        self.covers.are_selective()
+    }
+
+    /// The lists of each cover, for [`Self::take_first`].
+    pub fn fetch(&self) -> impl Future<Output = Result<Vec<Lists>>> + use<> {
+        let all = self.places.iter().map(|(place, _)| Slice {
+            times: place.times,
+            services: self.scan.filter.services(),
+        });
+        let slices = all.flat_map(|it| self.nearest_first(it)).collect_vec();
+        let budget = self.budget(FIRST_BLOCKS.get().div_ceil(self.covers.each.len()));
+        let fetch =
+            |it: &Vec<_>| Lists::fetch(self.scan.clone(), it.clone(), slices.clone(), budget);
+        try_join_all(self.covers.each.iter().map(fetch).collect_vec())
+    }
+
+    /// Keeps the places of the rarest cover, as far as the others have them too.
+    pub async fn take_first(&mut self, lists: Vec<Lists>) -> Result<()> {
+        let each = lists
+            .into_iter()
+            .map(|it| it.places(self.top, &self.covers, false));
+        let mut each = try_join_all(each.collect_vec()).await?;
+        each.sort_by_key(|it| Reverse((!it.uncounted.is_empty(), it.rows)));
+        let rarest = each.pop().expect("there is a cover");
+        self.has_exact_lists &= !rarest.lacks_durations;
+        self.places = self.staged(rarest, Stage::Coarse);
+        for other in each {
+            let all = [&other.periods, &other.doubts, &other.uncounted];
+            let located = all.into_iter().flatten().collect();
+            self.places.retain_mut(|(place, _)| narrow(place, &located));
+        }
+        Ok(())
+    }
+
+    /// All its places, and those among them whose counts do not say how many of the first rows they have.
+    pub fn located(&self) -> (Located, Located) {
+        let is_guessed = |place: &&Place| match self.top.first {
+            First::Slowest => place.rows == 0 || is_long(place),
+            _ => place.rows == 0 || self.covers.least_duration.is_some(),
         };
-        if !locator.scan.trusts_counts {
-            locator.give_up();
-        } else if top_k.top.first == First::Slowest {
-            locator.next = locator.first_step_for_slowest();
-        }
-        locator
+        let places = self.places.iter().map(|it| &it.0);
+        (
+            places.clone().collect(),
+            places.filter(is_guessed).collect(),
+        )
     }
 
-    pub fn has_counted(&self) -> bool {
-        self.places.is_some()
-    }
-
-    pub fn give_up(&mut self) {
-        self.next = Step::Done;
-    }
-
-    /// Whether it has a step to take once so many `waves` have been read.
-    pub fn has_step_after(&self, waves: usize) -> bool {
-        match &self.next {
-            Step::FindServices(_) | Step::Refine => true,
-            Step::Bound(_) => self.can_bound(waves),
-            Step::CountBounded(bounds, after) => waves > *after && self.are_loose(bounds),
-            Step::Count => waves > 0 || self.top_k.top.first != First::Slowest,
-            Step::Done => false,
-        }
-    }
-
-    /// Whether counts by term are likely to settle the predicate, which reads no service's segments.
-    pub fn needs_only_terms(&self) -> bool {
-        let plan = self.plan(self.question(self.scan.request.times, HOUR));
-        let has_term = |plan: &SummaryPlan| plan.leaves.iter().any(|it| it.term.is_some());
-        plan.is_some_and(|(_, plan)| plan.has_one_condition() && has_term(&plan))
-    }
-
-    fn counted_places(&self) -> impl Iterator<Item = &Place> {
-        self.places
-            .iter()
-            .flat_map(|all| all.iter().map(|it| &it.0))
-    }
-
-    /// How many places surely have some of the first rows.
-    pub fn sure_places(&self) -> usize {
-        self.counted_places().filter(|it| it.rows > 0).count()
-    }
-
-    /// The score that so many counted `rows` below `promise` reach, or that all do.
+    /// The score that so many counted `rows` reach, of those that do not beat `promise`. The least, if there are fewer.
     pub fn horizon(&self, promise: i64, rows: usize) -> i64 {
-        let (top, unread) = (self.top_k.top, self.top_k.top.up_to(promise));
-        let places = self.counted_places();
-        let sure = places.filter(|it| it.rows > 0 && it.times.overlaps(unread));
-        let spreads = Vec::from_iter(sure.map(|it| Spread::new(top, it.times, unread, it.rows)));
-        let last = spreads.iter().map(|it| it.worst).min();
-        // A few short places that counts could not judge are not worth a wave of their own.
-        let unsure = self.counted_places().filter(|it| it.rows == 0);
-        let is_few = |(place, number): (&Place, _)| number < UNSURE_PLACES_FEW && !is_long(place);
-        match unsure.zip(0..).all(is_few) {
-            true => Spread::horizon(&spreads, rows),
-            false => last.map_or(i64::MAX, |last| last.max(Spread::horizon(&spreads, rows))),
-        }
-    }
-
-    /// Says more closely where the first of the `unknown` rows are. `None` if summaries cannot.
-    pub async fn step(&mut self, unknown: Unknown) -> Result<Option<Narrowing>> {
-        let Unknown { times, promise, .. } = unknown;
-        let (top, step) = (self.top_k.top, mem::replace(&mut self.next, Step::Done));
-        // Whole periods are the cheapest to count. The rows that come before those have all been found.
-        let unread = top.promise(TimeRange::window(top.score(promise), FINEST));
-        if !self.has_counted() {
-            self.missing = (top.rows - self.top_k.count_above(unread)).max(1);
-        }
-        let hours = TimeRange::window(times.min, HOUR).hull(TimeRange::window(times.max, HOUR));
-        let times = (self.scan.request.times)
-            .intersection(hours)
-            .intersection(top.up_to(unread));
-        if times.is_empty() || self.plan(self.question(hours, HOUR)).is_none() {
-            return Ok(None);
-        }
-        let places = match step {
-            Step::FindServices(value) => match self.services_with(value, times).await? {
-                Some(narrowing) => return Ok(Some(narrowing)),
-                None => self.slowest(times).await?,
-            },
-            Step::Bound(services) if self.top_k.bar() > 0 => {
-                return self.bound(services, times, unknown.waves).await;
+        let (top, rows) = (self.top, rows as f64);
+        let unread = top.up_to(promise).intersection(self.scan.filter.bounds());
+        let (mut expected, mut sure) = (Vec::new(), Vec::new());
+        for (place, _) in &self.places {
+            let mut spread = Spread::new(top, place.times, unread, place.rows);
+            if top.first == First::Slowest {
+                let least = *DurationBucket::of(place.longest).durations().start();
+                spread = Spread::at(least, if least <= promise { spread.rows } else { 0.0 });
             }
-            Step::CountBounded(bounds, _) => self.best_first(&bounds).await?,
-            Step::Refine => Some(self.refined().await?),
-            _ if top.first == First::Slowest => self.slowest(times).await?,
-            _ => self.nearest(times, unknown.expected).await?,
+            if spread.rows > 0.0 {
+                expected.push(spread);
+                sure.extend(
+                    (unread.covers(place.times)).then_some(Spread::at(spread.worst, spread.rows)),
+                );
+            }
+        }
+        // Within a period, rows may come in bursts.
+        let expected = Spread::horizon(&expected, 1.5 * rows + top.rows as f64 / 8.0 + 2.0);
+        expected.max(Spread::horizon(&sure, rows + (rows / 16.0).floor()))
+    }
+
+    /// How much of what is guessed a further count should cover, if so much seems to be `needed`.
+    pub fn worth_counting(&self, needed: f64) -> f64 {
+        match self.top.first {
+            First::Slowest if self.has_exact_lists => f64::INFINITY,
+            _ => 2.0 * needed,
+        }
+    }
+
+    /// For the places in `times` that `reach` a score, in which so many row `groups` are unread. `None` unless
+    /// that is likely to be sooner done than reading those.
+    pub fn plan(&self, reach: i64, times: TimeRange, groups: usize) -> Option<Recount> {
+        let (top, filter) = (self.top, &self.scan.filter);
+        let near = times.intersection(top.window(reach));
+        let leading = |stage| {
+            let own = self
+                .places
+                .iter()
+                .filter(move |it| it.1 == stage)
+                .map(|it| &it.0);
+            own.filter(move |it| it.times.overlaps(near) && top.promise_within(it.bound()) >= reach)
         };
-        let Some(places) = places else {
-            return Ok(None);
+        let slice = |places: &[&Place], times| {
+            let names: Option<BTreeSet<_>> = places.iter().map(|it| it.service.as_ref()).collect();
+            let names = names.filter(|it| it.len() <= NAMED_SERVICES_MAX.get());
+            let services = names.map(|it| it.into_iter().cloned().collect());
+            let hull = (places.iter()).fold(TimeRange::EMPTY, |all, it| all.hull(it.times));
+            Slice {
+                times: Resolution::TenSeconds.periods_around(hull.intersection(times)),
+                services: services.or_else(|| filter.services()),
+            }
         };
-        if !self.has_counted() && places.iter().any(|it| is_coarse(&it.0)) {
-            self.next = Step::Refine;
-        }
-        Ok(Some(Narrowing::to(self.places.insert(places.into()))))
-    }
-
-    /// The places of the first rows in `times`. Enough are `expected` to reach that score.
-    async fn nearest(&self, mut times: TimeRange, expected: i64) -> Result<Option<Vec<Counted>>> {
-        let (mut places, mut at_once) = (Vec::new(), 2);
-        let length_of = |it: TimeRange| it.max.saturating_sub(it.min);
-        let mut fine = Some(length_of(times)).filter(|&it| it <= SHORT);
-        if self.scan.filter.services().is_none() {
-            // The nearest periods tell how common it is, and so how much more to count.
-            let expected = self.top_k.top.promise(times).saturating_sub(expected);
-            let first = self.stage(
-                &mut times,
-                expected.clamp(SHORT_IN_ANY_SERVICE, SHORT),
-                FINEST,
-            );
-            let length = length_of(first.times);
-            places = self.places(first).await?;
-            let rows: u64 = places.iter().map(|it| it.0.rows).sum();
-            let needed = length
-                .saturating_mul(2 * self.missing as Nanos)
-                .checked_div(rows as Nanos);
-            (fine, at_once) = (
-                needed.filter(|&it| it <= SHORT),
-                if rows == 0 { 3 } else { 1 },
-            );
-        }
-        let mut stages = Vec::from_iter(fine.map(|length| self.stage(&mut times, length, FINEST)));
-        let mut length = DAY;
-        while !times.is_empty() {
-            stages.push(self.stage(&mut times, length, HOUR));
-            length = length.saturating_mul(GROWTH);
-        }
-        stages.retain(|it| !it.times.is_empty());
-        let stages = Vec::from_iter(stages.into_iter().map(|it| self.places(it)));
-        let mut stages = stream::iter(stages).buffered(at_once);
-        while !self.keep_leading(&mut places)
-            && self.has_room_for(&places)
-            && let Some(mut more) = stages.try_next().await?
-        {
-            places.append(&mut more);
-        }
-        Ok(self.has_room_for(&places).then_some(places))
-    }
-
-    /// For the nearest of the times that are `left`, which it takes: at least this `length`, in whole periods.
-    fn stage(&self, left: &mut TimeRange, length: Nanos, width: Nanos) -> Question {
-        let top = self.top_k.top;
-        let end = TimeRange::window(top.score(top.promise(*left).saturating_sub(length)), width);
-        let reach = top.window(top.promise(end)).hull(end);
-        let rest = left.without(reach)[usize::from(top.first == First::Oldest)];
-        self.question(mem::replace(left, rest).intersection(reach), width)
-    }
-
-    /// Counts only save work, so a lack of memory for them is no failure.
-    fn has_room_for(&self, places: &[Counted]) -> bool {
-        let memory = self.scan.query.reserve("places");
-        memory.try_grow(places.len() * BYTES_PER_PLACE).is_ok()
-    }
-
-    /// The same rows, in the finest periods. An hour that has no sure row stays as it is, since finer
-    /// counts tell no more than coarse ones.
-    async fn refined(&self) -> Result<Vec<Counted>> {
-        let mut places = self.places.as_deref().unwrap_or_default().to_vec();
-        let coarse = places.iter().filter(|it| is_coarse(&it.0));
-        let mut hours: BTreeMap<_, _> = coarse.map(|it| (it.0.times, Vec::new())).collect();
-        if hours.len() > REFINED_HOURS_MAX.get() {
-            return Ok(places);
-        }
-        places.retain(|(place, _)| {
-            let hour = hours.iter_mut().find(|it| it.0.covers(place.times));
-            hour.map(|it| it.1.push(place.service.clone())).is_none()
-        });
-        let again = hours.into_iter().map(|(hour, services)| {
-            let names: Option<Vec<_>> = services.into_iter().unique().collect();
-            let question = self.question(hour, FINEST);
-            let is_few =
-                |it: &Vec<_>| question.buckets_max > 0 || it.len() <= NAMED_SERVICES_MAX.get();
-            self.places(match names.filter(is_few) {
-                Some(names) => question.in_services(&names),
-                None => question,
-            })
-        });
-        places.extend(try_join_all(again.collect_vec()).await?.concat());
-        self.keep_leading(&mut places);
-        Ok(places)
-    }
-
-    /// For the rows that pass the scan's predicate.
-    fn question(&self, times: TimeRange, width: Nanos) -> Question {
-        Question {
-            predicate: self.scan.request.predicate.clone(),
-            times,
-            width,
-            buckets_max: if self.top_k.top.first == First::Slowest {
-                usize::MAX
+        let (uncounted, coarse) = (
+            leading(Stage::Uncounted).collect_vec(),
+            leading(Stage::Coarse).collect_vec(),
+        );
+        let mut recount = match (uncounted.is_empty(), self.has_exact_lists) {
+            (false, true) => Recount {
+                groups_min: COUNTED_GROUPS_MIN.get(),
+                stage: Stage::Uncounted,
+                slices: self.nearest_first(slice(&uncounted, times)),
+                resolution: Resolution::TenSeconds,
+            },
+            (false, false) => {
+                let slice = slice(&uncounted, near);
+                // A store that takes few rows has no short periods.
+                let is_fine = groups <= FINELY_COUNTED_GROUPS_MAX.get()
+                    && length(slice.times) / HOUR <= FINELY_COUNTED_HOURS_MAX.get() as Nanos
+                    && (length(slice.times) <= HOUR || uncounted.iter().any(|it| !is_long(it)));
+                Recount {
+                    groups_min: RECOUNTED_GROUPS_MIN.get(),
+                    stage: Stage::Uncounted,
+                    slices: vec![slice],
+                    resolution: if is_fine {
+                        Resolution::TenSeconds
+                    } else {
+                        Resolution::Hour
+                    },
+                }
+            }
+            _ if coarse.is_empty() => return None,
+            _ => {
+                let hours = (coarse.iter().copied())
+                    .into_group_map_by(|it| TimeRange::window(it.times.min, HOUR));
+                let promise = |it: &&Place| top.promise_within(it.bound());
+                let hours = hours
+                    .into_iter()
+                    .sorted_by_cached_key(|it| Reverse((it.1.iter().map(promise).max(), it.0)));
+                let hours = hours.take(FINELY_COUNTED_HOURS_MAX.get());
+                Recount {
+                    // Each place has a row group that must be read anyway.
+                    groups_min: RECOUNTED_GROUPS_MIN.get() + 2 * coarse.len(),
+                    stage: Stage::Coarse,
+                    slices: hours.map(|(hour, places)| slice(&places, hour)).collect(),
+                    resolution: Resolution::TenSeconds,
+                }
+            }
+        };
+        if !self.has_exact_lists && groups >= recount.groups_min {
+            let places = if uncounted.is_empty() {
+                coarse
             } else {
-                0
-            },
+                uncounted
+            };
+            let services = places.iter().map(|it| &it.service).unique().count();
+            for slice in &recount.slices {
+                let question = Question::new(&self.scan, top, slice, recount.resolution, 0);
+                let plan = question.filter(|_| self.scan.trusts_counts)?.plan;
+                let services = match &slice.services {
+                    Some(names) => names.len(),
+                    // One segment has those of all services.
+                    None if plan.reads_only_durations() => 1,
+                    None => services.max(NAMED_SERVICES_MAX.get()),
+                };
+                let hours = (length(slice.times) / HOUR) as usize + 1;
+                recount.groups_min += GROUPS_PER_SEGMENT.get() * services * hours;
+            }
         }
+        (groups >= recount.groups_min).then_some(recount)
     }
 
-    /// Every place where summarized files may have a row that passes.
-    ///
-    /// A period that a bound cuts has millions of rows of all services, so it is counted whole. Its places
-    /// are not [sure](Self::is_sure).
-    async fn places(&self, question: Question) -> Result<Vec<Counted>> {
-        let whole = question.times.whole_windows(FINEST);
-        if self.scan.filter.services().is_some() {
-            return self.places_within(question).await;
-        }
-        let period = |time| TimeRange::window(time, FINEST);
-        let edges = question
-            .times
-            .without(whole)
-            .into_iter()
-            .filter(|it| !it.is_empty());
-        let edges = edges.map(|it| (period(it.min).hull(period(it.max)), FINEST));
-        let parts = edges
-            .chain([(whole, question.width)])
-            .filter(|it| !it.0.is_empty());
-        let count = |(times, width)| {
-            self.places_within(Question {
-                times,
-                width,
-                ..question.clone()
-            })
-        };
-        Ok(try_join_all(parts.map(count).collect_vec())
-            .await?
-            .into_iter()
-            .concat())
-    }
-
-    /// Whether all the rows that were counted there are within the scan's times.
-    fn is_sure(&self, place: &Place) -> bool {
-        self.scan.request.times.covers(place.times)
-    }
-
-    async fn places_within(&self, question: Question) -> Result<Vec<Counted>> {
-        let Question {
-            times,
-            width,
-            buckets_max,
+    /// Itself, with what a further count says. No row below the `bar` is wanted.
+    pub async fn recount(mut self, recount: Recount, bar: i64) -> Result<Self> {
+        let Recount {
+            stage,
+            slices,
+            resolution,
             ..
-        } = question;
-        let unknown = |times| Place {
-            service: None,
-            times,
-            of_errors: None,
-            rows: 0,
+        } = recount;
+        let is_finer = stage == Stage::Coarse;
+        let of_long = if is_finer {
+            Stage::Final
+        } else {
+            Stage::Coarse
         };
-        let Some((request, plan)) = self.plan(question) else {
-            return Ok(vec![(unknown(times), None)]);
-        };
-        let (counted, unsettled) = (plan.counted, Unsettled::default());
-        let edges = times.without(counted).into_iter();
-        let edges = edges.filter(|edge| !edge.is_empty());
-        let mut places: Vec<_> = edges.map(|edge| (unknown(edge), None)).collect();
-        for states in self.count(request, plan, unsettled.clone()).await? {
-            let services = states.column(0).as_string_view();
-            let starts = states.column(1).as_primitive::<TimestampNanosecondType>();
-            let severities = states.column(2).as_string_view();
-            let is_error = |row| {
-                severities.is_valid(row)
-                    && Severity::of(severities.value(row).as_bytes()).is_error()
+        let (mut counted, mut doubts) = (Vec::new(), Vec::new());
+        if self.has_exact_lists {
+            let (terms, blocks) = (self.covers.each[0].clone(), LATER_BLOCKS.get());
+            let budget = match is_finer {
+                true => Budget {
+                    of_each: blocks / slices.len(),
+                    in_all: usize::MAX,
+                },
+                false => self.budget(blocks),
             };
-            let place = |row: usize, rows| Place {
-                service: Some(services.value(row).to_owned()),
-                times: TimeRange::window(starts.value(row), width).intersection(counted),
-                of_errors: Some(is_error(row)),
-                rows,
+            let lists = Lists::fetch(self.scan.clone(), terms, slices.clone(), budget).await?;
+            let mut all = lists.places(self.top, &self.covers, is_finer).await?;
+            self.has_exact_lists &= !all.lacks_durations;
+            doubts.append(&mut all.doubts);
+            counted = self.staged(all, of_long);
+        } else {
+            let ask = async |slice: &Slice| match Question::new(
+                &self.scan, self.top, slice, resolution, bar,
+            ) {
+                Some(question) => question.ask(&self.scan).await,
+                None => Ok(Counted {
+                    doubts: slice.unknown(),
+                    ..Counted::default()
+                }),
             };
-            match states.column(3).as_primitive_opt::<Int64Type>() {
-                Some(counts) => {
-                    let counts = counts.values().iter().enumerate();
-                    places.extend(counts.map(|(row, &rows)| (place(row, rows as u64), None)));
-                }
-                None => {
-                    for (row, buckets) in &counts_of_values(states.column(3)).chunk_by(|it| it.0) {
-                        let buckets = buckets.map(|(_, value, rows)| (value as i64, rows));
-                        let buckets = slowest_buckets(buckets.collect(), buckets_max).into_iter();
-                        places
-                            .extend(buckets.map(|(value, rows)| {
-                                (place(row, rows), Some(bucket_start(value)))
-                            }));
+            for mut all in try_join_all(slices.iter().map(ask).collect_vec()).await? {
+                doubts.append(&mut all.doubts);
+                counted.extend(all.periods.into_iter().map(|it| with_stage(it, of_long)));
+            }
+        }
+
+        // Where the new count cannot tell, the old places stay.
+        let (unsettled, mut is_anywhere) = (Located::from_iter(&doubts), false);
+        for Slice { times, services } in &slices {
+            let is_counted = |(place, _): &mut (Place, Stage)| {
+                place.times.overlaps(*times)
+                    && match (&place.service, services) {
+                        (Some(name), Some(names)) => names.binary_search(name).is_ok(),
+                        _ => *services == self.scan.filter.services(),
                     }
+            };
+            for (place, stage) in self.places.extract_if(.., is_counted).collect_vec() {
+                let part = |times| Place {
+                    times,
+                    ..place.clone()
+                };
+                let sides = place
+                    .times
+                    .without(*times)
+                    .into_iter()
+                    .filter(|it| !it.is_empty());
+                self.places.extend(sides.map(|it| (part(it), stage)));
+                let mut within = part(place.times.intersection(*times));
+                is_anywhere |= within.service.is_none();
+                if within.service.is_some() && narrow(&mut within, &unsettled) {
+                    counted.push((within, Stage::Final));
                 }
             }
         }
-        places.extend(unsettled.lock().drain(..).map(|place| (place, None)));
-        self.scan.log_step(format_args!(
-            "counted {} s by {} s: {} places, {} unsure, {} rows",
-            times.max.saturating_sub(times.min) / SECOND + 1,
-            width / SECOND,
-            places.len(),
-            places.iter().filter(|it| it.0.rows == 0).count(),
-            places.iter().map(|it| it.0.rows).sum::<u64>()
-        ));
-        Ok(places)
-    }
-
-    /// `None` if summaries can answer no part of it.
-    fn plan(&self, question: Question) -> Option<(ScanRequest, SummaryPlan)> {
-        let Question {
-            predicate,
-            times,
-            width,
-            buckets_max,
-        } = question;
-        let (signal, mut tests) = (self.scan.request.signal, vec![predicate]);
-        let measure = if buckets_max > 0 {
-            let least = Some(bucket_start(self.top_k.bar())).filter(|&least| least > 0);
-            tests.extend(least.map(|least| {
-                let is = |so| Predicate::Compare(Fixed::Duration.into(), so, least.into());
-                match self.top_k.top.null_score >= least {
-                    true => Predicate::NotTrue(is(Comparison::Below).into()),
-                    false => is(Comparison::AtLeast),
-                }
-            }));
-            Measure::Percentile(Scalar::Float(Box::new(Fixed::Duration.into())), 1.0)
-        } else {
-            Measure::CountRows
-        };
-        let bucket = Scalar::TimeBucket { width, origin: 0 };
-        let output = Output::Groups {
-            keys: vec![
-                Fixed::Service.into(),
-                bucket,
-                Fixed::severity(signal).into(),
-            ],
-            measures: vec![measure],
-        };
-        let request = ScanRequest::new(signal, times, Predicate::all(tests), output);
-        SummaryPlan::new(&request).map(|plan| (request, plan))
-    }
-
-    /// The partial states that summaries alone give.
-    async fn count(
-        &self,
-        request: ScanRequest,
-        plan: SummaryPlan,
-        unsettled: Unsettled,
-    ) -> Result<Vec<RecordBatch>> {
-        let scan = Scan::new(self.scan.query.clone(), request, self.scan.counters.clone())?;
-        let Batcher::Groups(aggregation) = &*scan.batcher else {
-            unreachable!("it asks for groups")
-        };
-        let memory = scan.query.reserve("counts");
-        let charge = |states: RecordBatch| {
-            let granted = memory.try_grow(states.get_array_memory_size());
-            std::future::ready(granted.map(|()| states).map_err(Into::into))
-        };
-        let states = SummaryScan::run(&scan, aggregation, plan, Some(unsettled));
-        states.and_then(charge).try_collect().await
-    }
-
-    /// If the places surely have enough rows, drops those that cannot have one of the first, and returns
-    /// true.
-    fn keep_leading(&self, places: &mut Vec<Counted>) -> bool {
-        let (first, rows) = (self.top_k.top.first, self.missing);
-        if first != First::Slowest {
-            let (mut sure, mut edges): (Vec<_>, Vec<_>) = places
-                .drain(..)
-                .map(|it| it.0)
-                .partition(|it| self.is_sure(it));
-            let is_cut = keep_first(&mut sure, rows, first == First::Newest);
-            let promise = |place: &Place| self.top_k.top.promise(place.times);
-            let last = sure.iter().map(promise).min().filter(|_| is_cut);
-            edges.retain(|it| Some(promise(it)) >= last);
-            places.extend(sure.into_iter().chain(edges).map(|place| (place, None)));
-            return is_cut;
+        self.places.append(&mut counted);
+        if is_anywhere {
+            (self.places).extend(doubts.into_iter().map(|it| (it, Stage::Final)));
         }
-        places.sort_unstable_by_key(|(_, least)| std::cmp::Reverse(*least));
-        let mut sure = 0;
-        let is_enough = |(place, _): &&Counted| {
-            sure += if self.is_sure(place) { place.rows } else { 0 };
-            sure >= rows as u64
+        Ok(self)
+    }
+
+    /// The places of lists, whose long periods are to have this stage.
+    fn staged(&self, counted: Counted, of_long: Stage) -> Vec<(Place, Stage)> {
+        let Counted {
+            periods,
+            doubts,
+            uncounted,
+            ..
+        } = counted;
+        if !self.has_exact_lists {
+            let all = [periods, doubts, uncounted].into_iter().flatten();
+            let rows = |it: &Place| it.rows * u64::from(self.covers.is_exact);
+            return all
+                .map(|it| {
+                    (
+                        Place {
+                            rows: rows(&it),
+                            ..it
+                        },
+                        Stage::Uncounted,
+                    )
+                })
+                .collect();
+        }
+        // The slowest would be those that it has again.
+        let of_rest = match self.top.first {
+            First::Slowest => Stage::Final,
+            _ => Stage::Uncounted,
         };
-        let Some(&(_, Some(bar))) = places.iter().find(is_enough) else {
-            return false;
+        (periods.into_iter().map(|it| with_stage(it, of_long)))
+            .chain(doubts.into_iter().map(|it| (it, Stage::Final)))
+            .chain(uncounted.into_iter().map(|it| (it, of_rest)))
+            .collect()
+    }
+
+    fn budget(&self, in_all: usize) -> Budget {
+        let of_each = match self.top.first {
+            First::Slowest => in_all,
+            _ => SLICE_BLOCKS.get(),
         };
-        self.top_k.raise_bar(bar);
-        places.retain(|(_, least)| least.is_none_or(|least| least >= bar));
-        true
+        Budget { of_each, in_all }
+    }
+
+    /// The same times, cut by [`SLICES`]. The slowest may be at any.
+    fn nearest_first(&self, all: Slice) -> Vec<Slice> {
+        let (top, mut left, mut each) = (self.top, all.times, Vec::new());
+        for (length, period) in SLICES {
+            if top.first != First::Slowest && !left.is_empty() {
+                let end =
+                    TimeRange::window(top.score(top.promise(left).saturating_sub(length)), period);
+                let near = top.window(top.promise(end)).hull(end);
+                each.push(left.intersection(near));
+                left = left.without(near)[usize::from(top.first == First::Oldest)];
+            }
+        }
+        let each = each.into_iter().chain([left]).filter(|it| !it.is_empty());
+        each.map(|times| Slice {
+            times,
+            ..all.clone()
+        })
+        .collect()
     }
 }
 
-/// Takes durations with their counts. The last that is kept gets the counts of all those that are not.
-fn slowest_buckets(mut buckets: Vec<(i64, u64)>, count: usize) -> Vec<(i64, u64)> {
-    if buckets.len() > count {
-        buckets.sort_unstable_by(|a, b| b.cmp(a));
-        buckets[count - 1].1 += buckets.drain(count..).map(|it| it.1).sum::<u64>();
-    }
-    buckets
+/// To what `located` has of it. False if that is nothing.
+fn narrow(place: &mut Place, located: &Located) -> bool {
+    let Some(bound) = located.bound_of(place) else {
+        return false;
+    };
+    (place.times, place.longest) = (bound.times, bound.longest.min(place.longest));
+    true
 }
 
-/// The least duration that summaries count together with this one.
-fn bucket_start(duration: i64) -> i64 {
-    *DurationBucket::of(duration).durations().start()
+fn with_stage(period: Place, of_long: Stage) -> (Place, Stage) {
+    let stage = if is_long(&period) {
+        of_long
+    } else {
+        Stage::Final
+    };
+    (period, stage)
 }
 
-/// Whether finer counts would say more of it.
-fn is_coarse(place: &Place) -> bool {
-    place.rows > 0 && is_long(place)
+fn length(times: TimeRange) -> Nanos {
+    times.max.saturating_sub(times.min)
 }
 
 fn is_long(place: &Place) -> bool {
-    place.times.max.abs_diff(place.times.min) >= FINEST as u64
+    length(place.times) >= Resolution::TenSeconds.length()
 }

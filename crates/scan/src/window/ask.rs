@@ -245,6 +245,7 @@ impl Scan {
                 times,
                 windows: vec![times],
                 has_other_severities: false,
+                longest: i64::MAX,
             };
             top_k.keep(
                 candidate,

@@ -47,7 +47,7 @@ impl DayDraft {
     }
 
     /// Services come in order.
-    pub fn add(&mut self, name: &str, mut service: ServiceRows) {
+    pub fn add(&mut self, name: &str, mut service: ServiceRows, keeps_longest: bool) {
         // Rows are moved to the starts of their periods, so a gap must reach back to those.
         let kept_by = self.finest.unwrap_or(Resolution::TenSeconds);
         let periods = service.periods(kept_by);
@@ -63,7 +63,14 @@ impl DayDraft {
         if self.signal == Signal::Spans {
             self.all_services.add(name, &service);
         }
-        if !terms::add(name, &service, &values, &mut self.labels, &mut self.terms) {
+        if !terms::add(
+            name,
+            &service,
+            &values,
+            keeps_longest,
+            &mut self.labels,
+            &mut self.terms,
+        ) {
             (self.gaps).extend(gaps(|it| it >= finest, Some(name), &times));
         } else if finest == Resolution::TenSeconds && !service.times.is_empty() {
             // Without the period's totals a timeline is of no use, and random words would swell it.

@@ -4,13 +4,14 @@
 //! however many services there are.
 
 use crate::{
+    Longest,
     key::{self, List, POSITIONS, WINDOW_BYTES},
     resolution::Level,
     table::{Cell, Row, Writer},
 };
 
-/// A label, a period and a count.
-const CELL_BYTES: usize = 4 + 2 + 4;
+/// A label, a period, a longest span and a count.
+const CELL_BYTES: usize = 4 + 2 + 2 + 4;
 
 pub(super) struct Draft {
     /// By position. A record is the length of its key, the number of its cells, the key and the cells.
@@ -55,7 +56,8 @@ impl Draft {
             for cell in cells {
                 let bits = u128::from(cell.label)
                     | u128::from(cell.period) << 32
-                    | (cell.count as u128) << 48;
+                    | u128::from(cell.longest.0) << 48
+                    | (cell.count as u128) << 64;
                 pile.extend_from_slice(&bits.to_le_bytes()[..CELL_BYTES]);
             }
         }
@@ -118,11 +120,12 @@ fn next_record<'a>(pile: &mut &'a [u8]) -> Option<(&'a [u8], &'a [[u8; CELL_BYTE
     ))
 }
 
-fn read_cell(&[a, b, c, d, e, f, g, h, i, j]: &[u8; CELL_BYTES], labels: &[u32]) -> Cell {
+fn read_cell(&[a, b, c, d, e, f, g, h, i, j, k, l]: &[u8; CELL_BYTES], labels: &[u32]) -> Cell {
     Cell {
         label: labels[u32::from_le_bytes([a, b, c, d]) as usize],
         period: u16::from_le_bytes([e, f]),
-        count: i32::from_le_bytes([g, h, i, j]).into(),
+        longest: Longest(u16::from_le_bytes([g, h])),
+        count: i32::from_le_bytes([i, j, k, l]).into(),
     }
 }
 

@@ -39,6 +39,7 @@ pub struct Summarizer {
     signal: Signal,
     keep_since: Nanos,
     with_timeline: bool,
+    keeps_longest: bool,
     /// By the start of the day.
     days: BTreeMap<Nanos, BTreeMap<String, ServiceRows>>,
     scratch: Scratch,
@@ -51,9 +52,16 @@ impl Summarizer {
             signal,
             keep_since,
             with_timeline: false,
+            keeps_longest: signal == Signal::Spans,
             days: BTreeMap::new(),
             scratch: Scratch::default(),
         }
+    }
+
+    /// Unless it is to, it leaves out each count's [`crate::Longest`], as release 0.3 does.
+    pub fn keeping_longest(mut self, is_to: bool) -> Self {
+        self.keeps_longest &= is_to;
+        self
     }
 
     /// Counts the rows of a whole data file.
@@ -139,7 +147,11 @@ impl Summarizer {
             {
                 let (name, rows) = first.remove_entry();
                 let new = || DayDraft::new(drafts.signal, day, drafts.finest);
-                drafts.days.entry(day).or_insert_with(new).add(&name, rows);
+                drafts
+                    .days
+                    .entry(day)
+                    .or_insert_with(new)
+                    .add(&name, rows, self.keeps_longest);
             }
         }
     }

@@ -33,6 +33,8 @@ pub type Task<'a> = Box<dyn FnOnce() + Send + 'a>;
 pub struct SummaryOptions<'a> {
     /// Older rows have expired, and are left out.
     pub keep_since: Nanos,
+    /// Whether counts of spans are to have their [`crate::Longest`].
+    pub keeps_longest: bool,
     /// How fast the store takes rows of the same times, if that is known.
     pub rows_per_second: f64,
     /// As for [`Summarizer::writing_timeline`].
@@ -53,17 +55,15 @@ pub fn summarize(
     let services = Vec::from_iter(rows_by_service(inputs)?);
     let finest = finest_resolution(inputs, &services, options.rows_per_second)?;
     let pieces = divide(inputs, &services, options.threads);
-    let (keep_since, memory_bytes) = (
-        options.keep_since,
-        options.memory_bytes as usize / pieces.len(),
-    );
+    let memory_bytes = options.memory_bytes as usize / pieces.len();
     let mut outcomes = Vec::from_iter(pieces.iter().map(|_| None));
     let tasks = pieces
         .into_iter()
         .zip(&mut outcomes)
         .map(|(piece, outcome)| -> Task {
-            let summarizer = Summarizer::new(inputs[0].0.signal, keep_since)
-                .writing_timeline(options.with_timeline);
+            let summarizer = Summarizer::new(inputs[0].0.signal, options.keep_since)
+                .writing_timeline(options.with_timeline)
+                .keeping_longest(options.keeps_longest);
             Box::new(move || *outcome = Some(piece.count(summarizer, finest, memory_bytes)))
         });
     (options.run)(tasks.collect());
@@ -229,6 +229,7 @@ mod tests {
     fn summaries(memory_bytes: u64, threads: usize, repeats: usize) -> Vec<(Arc<Entry>, Bytes)> {
         let options = SummaryOptions {
             keep_since: 0,
+            keeps_longest: true,
             rows_per_second: 1e6,
             with_timeline: false,
             memory_bytes,

@@ -15,6 +15,7 @@ use super::{
     text_terms::TextTerms,
 };
 use crate::{
+    Longest,
     interner::{Arena, Interner},
     key::List,
     table::Cell,
@@ -40,12 +41,19 @@ pub(super) fn add(
     name: &str,
     service: &ServiceRows,
     kept: &[Kept],
+    keeps_longest: bool,
     labels: &mut Arena<u8>,
     draft: &mut Draft,
 ) -> bool {
     let groups = groups(name, service, labels);
     let total = |group: &Group| Cell {
         count: group.rows.len() as i64,
+        longest: match keeps_longest {
+            true => {
+                (group.rows.iter()).fold(Longest::NONE, |all, it| all.with(Longest::of(it.bucket)))
+            }
+            false => Longest::UNKNOWN,
+        },
         ..group.cell
     };
     draft.add(
@@ -65,7 +73,7 @@ pub(super) fn add(
         }
         count_text(service, text, &groups, draft);
     }
-    count_values(service, kept, &groups, draft);
+    count_values(service, kept, keeps_longest, &groups, draft);
     true
 }
 
@@ -87,7 +95,7 @@ fn groups<'a>(name: &str, service: &'a ServiceRows, labels: &mut Arena<u8>) -> V
         let cell = Cell {
             label: labels.len() - 1,
             period: tick,
-            count: 0,
+            ..Cell::default()
         };
         Group {
             cell,
@@ -144,7 +152,13 @@ fn count_text(service: &ServiceRows, mut text: TextTerms, groups: &[Group], draf
     });
 }
 
-fn count_values(service: &ServiceRows, kept: &[Kept], groups: &[Group], draft: &mut Draft) {
+fn count_values(
+    service: &ServiceRows,
+    kept: &[Kept],
+    keeps_longest: bool,
+    groups: &[Group],
+    draft: &mut Draft,
+) {
     let (mut terms, mut key) = (Interner::default(), Vec::new());
     let mut numbers = HashMap::with_hasher(RandomState::new());
     let mut term = |&pair: &Pair| {
@@ -171,19 +185,32 @@ fn count_values(service: &ServiceRows, kept: &[Kept], groups: &[Group], draft: &
     let mut counts = Counts::new(terms.len());
     let [mut attributes, mut streams] =
         [&of_attributes, &of_streams].map(|it| Tally::new(it.len()));
+    let none = |numbers: u32| vec![Longest::NONE; numbers as usize * usize::from(keeps_longest)];
+    let mut longest = [of_attributes.len(), of_streams.len()].map(none);
+    counts.longest = none(terms.len());
+    let extend = |all: &mut [Longest], number: u32, more| {
+        if let Some(it) = all.get_mut(number as usize) {
+            *it = it.with(more);
+        }
+    };
     for group in groups {
         for row in &group.rows {
             attributes.add(row.attributes, 1);
             streams.add(row.stream, 1);
+            extend(&mut longest[0], row.attributes, Longest::of(row.bucket));
+            extend(&mut longest[1], row.stream, Longest::of(row.bucket));
         }
-        for (sets, terms) in [
+        let both = [
             (&mut attributes, &of_attributes),
             (&mut streams, &of_streams),
-        ] {
+        ];
+        for ((sets, terms), longest) in both.into_iter().zip(&mut longest) {
             for (set, rows) in sets.drain() {
-                counts
-                    .tally
-                    .add_once_each([terms.get(set)].into_iter(), rows);
+                let terms = terms.get(set);
+                counts.tally.add_once_each([terms].into_iter(), rows);
+                if let Some(own) = take_longest(longest, set) {
+                    (terms.iter()).for_each(|&term| extend(&mut counts.longest, term, own));
+                }
             }
         }
         counts.end_group();
@@ -191,6 +218,14 @@ fn count_values(service: &ServiceRows, kept: &[Kept], groups: &[Group], draft: &
     counts.for_each(groups, |term, cells| {
         draft.add(List::Values, terms.get(term), cells)
     });
+}
+
+/// Clears it for the next group. `None` if they are not kept.
+fn take_longest(all: &mut [Longest], number: u32) -> Option<Longest> {
+    Some(std::mem::replace(
+        all.get_mut(number as usize)?,
+        Longest::NONE,
+    ))
 }
 
 /// Sums for some of many numbers.
@@ -248,6 +283,10 @@ struct Counts {
     tally: Tally,
     /// By group.
     ended: Vec<Vec<(u32, i32)>>,
+    /// By term, of the open group. Empty if they are not kept.
+    longest: Vec<Longest>,
+    /// For each of the sums that have `ended`, likewise.
+    ended_longest: Vec<Longest>,
 }
 
 impl Counts {
@@ -255,6 +294,8 @@ impl Counts {
         Self {
             tally: Tally::new(terms),
             ended: Vec::new(),
+            longest: Vec::new(),
+            ended_longest: Vec::new(),
         }
     }
 
@@ -262,6 +303,10 @@ impl Counts {
         stratum_memory::job::checkpoint();
         let mut sums = Vec::with_capacity(self.tally.touched.len());
         sums.extend(self.tally.drain());
+        let longest = sums
+            .iter()
+            .map_while(|it| take_longest(&mut self.longest, it.0));
+        self.ended_longest.extend(longest);
         self.ended.push(sums);
     }
 
@@ -277,19 +322,25 @@ impl Counts {
         (1..ends.len()).for_each(|term| ends[term] += ends[term - 1]);
         stratum_memory::job::checkpoint_before(8 * ends[ends.len() - 1] as usize);
         let mut by_term = vec![(0u32, 0); ends[ends.len() - 1] as usize];
+        let mut longest = vec![Longest::UNKNOWN; self.ended_longest.len()];
+        let mut ended_longest = self.ended_longest.into_iter();
         for (group, sums) in (0..).zip(self.ended) {
             for (term, rows) in sums {
+                if let Some(own) = ended_longest.next() {
+                    longest[ends[term as usize] as usize] = own;
+                }
                 by_term[ends[term as usize] as usize] = (group, rows);
                 ends[term as usize] += 1;
             }
         }
         let (mut start, mut cells) = (0, Vec::new());
         for (term, end) in (0..).zip(ends).filter(|(_, end)| *end > 0) {
-            let own = &by_term[std::mem::replace(&mut start, end as usize)..end as usize];
+            let own = std::mem::replace(&mut start, end as usize)..end as usize;
             cells.clear();
-            cells.extend(own.iter().map(|&(group, rows)| Cell {
-                count: rows.into(),
-                ..groups[group as usize].cell
+            cells.extend(own.map(|at| Cell {
+                count: by_term[at].1.into(),
+                longest: longest.get(at).copied().unwrap_or(Longest::UNKNOWN),
+                ..groups[by_term[at].0 as usize].cell
             }));
             if !cells.is_empty() {
                 visit(term, &mut cells);

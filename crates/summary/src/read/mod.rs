@@ -1,11 +1,13 @@
 //! Turns blocks into the counts of a query's terms.
 
 mod counts;
+mod postings;
 mod terms;
 
 use stratum_format::{Severity, derived::Damage};
 
 pub use counts::{Grouping, TermCounts, TermLabel, TermReader, TermRows};
+pub use postings::{Posting, PostingReader};
 pub use terms::Term;
 
 /// In a label's first byte, beside the severity: the rows are logs that have no body.

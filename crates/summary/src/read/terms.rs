@@ -1,8 +1,11 @@
 //! What a query looks up in the lists by term.
 
+use stratum_model::TimeRange;
+
 use crate::{
     Field, Lookup, Tile,
     key::{List, position_of},
+    resolution::Level,
     text::{CUT, END, split_phrase},
 };
 
@@ -79,6 +82,16 @@ impl Term {
     pub fn lookups(&self, tile: Tile) -> impl Iterator<Item = Lookup> {
         let names = [&self.name].into_iter().chain(&self.unrecorded);
         names.flat_map(move |name| Lookup::all(self.list, name, tile))
+    }
+
+    /// What to read of one level.
+    pub(super) fn lookups_at(
+        &self,
+        level: Level,
+        times: TimeRange,
+    ) -> impl Iterator<Item = Lookup> {
+        let names = [&self.name].into_iter().chain(&self.unrecorded);
+        names.map(move |name| Lookup::new(self.list, name, level, times))
     }
 
     /// Of the rows under a key of one of its look-ups: whether they surely have it, or only may.

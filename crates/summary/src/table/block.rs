@@ -10,7 +10,7 @@ use bytes::Bytes;
 use stratum_format::derived::{Damage, Packed, compress, decode, decompress};
 
 use super::{Cell, Row};
-use crate::{Lookup, interner::Arena};
+use crate::{Longest, Lookup, interner::Arena};
 
 /// Far above what is written, so that damaged bytes cannot ask for all the memory.
 const TEXT_BYTES_MAX: usize = 64 << 20;
@@ -33,6 +33,8 @@ pub(crate) struct Unpacked {
     first_periods: Vec<u32>,
     period_steps: Vec<u32>,
     counts: Vec<u64>,
+    /// Empty unless they were asked for, and are stored.
+    longest: Vec<u32>,
 }
 
 /// The cells of one key and label.
@@ -41,6 +43,7 @@ pub(crate) struct Series<'a> {
     first_period: u32,
     period_steps: &'a [u32],
     counts: &'a [u64],
+    longest: &'a [u32],
 }
 
 /// Keys in order, with the cells of each. A key with very many cells comes several times.
@@ -64,11 +67,13 @@ struct Stored {
     first_periods: Packed,
     period_steps: Packed,
     counts: Packed,
+    /// For each cell, unless all are unknown.
+    longest: Option<Packed>,
 }
 
 stratum_wire::message!(Stored {
     1 suffixes, 2 shared_lengths, 3 suffix_lengths, 4 series_counts, 5 first_labels, 6 label_steps,
-    7 series_lengths, 8 first_periods, 9 period_steps, 10 counts
+    7 series_lengths, 8 first_periods, 9 period_steps, 10 counts, 11 longest
 });
 
 impl Rows {
@@ -127,7 +132,10 @@ impl Rows {
             series_counts.push((lengths.len() - series_before) as u32);
         }
         let pack = |numbers: Vec<u32>| Packed::new(numbers.into_iter().map(u64::from));
+        let longest = || self.cells.items().iter().map(|cell| cell.longest);
+        let is_any_known = longest().any(|it| it != Longest::UNKNOWN);
         stratum_wire::encode(&Stored {
+            longest: is_any_known.then(|| Packed::new(longest().map(|it| it.0.into()))),
             suffixes: compress(&suffixes).into(),
             shared_lengths: pack(shared),
             suffix_lengths: pack(own),
@@ -175,6 +183,7 @@ impl Block {
             first_periods: stored.first_periods.unpack_narrow()?,
             period_steps: stored.period_steps.unpack_narrow()?,
             counts: stored.counts.unpack()?,
+            longest: Vec::new(),
         };
         let (label_steps, mut cells) = (stored.label_steps.unpack_narrow()?, 0);
         let (mut label_steps, mut lengths) = (&label_steps[..], &all.lengths[..]);
@@ -202,19 +211,24 @@ impl Block {
         is_whole.then_some(all).ok_or_else(short)
     }
 
+    /// With each cell's longest span.
+    pub(crate) fn unpack_all(&self) -> Result<Unpacked, Damage> {
+        let mut all = self.unpack()?;
+        if let Some(longest) = &self.stored.longest {
+            all.longest = longest.unpack_narrow()?;
+            let is_whole = all.longest.len() == all.counts.len();
+            Damage::check(is_whole, "a block's columns differ in length")?;
+        }
+        Ok(all)
+    }
+
     pub(super) fn into_rows(self) -> Result<Rows, Damage> {
-        let unpacked = self.unpack()?;
+        let unpacked = self.unpack_all()?;
         let (mut cells, mut lengths) = (Vec::with_capacity(unpacked.counts.len()), Vec::new());
         for key in 0..self.keys.len() as usize {
             let before = cells.len();
             for series in unpacked.series(key) {
-                series.visit(|period, count| {
-                    cells.push(Cell {
-                        label: series.label,
-                        period,
-                        count,
-                    })
-                });
+                series.for_each_cell(|cell| cells.push(cell));
             }
             lengths.push((cells.len() - before) as u64);
         }
@@ -238,6 +252,7 @@ impl Unpacked {
                 first_period: self.first_periods[number],
                 period_steps: &self.period_steps[start - number..end - number - 1],
                 counts: &self.counts[start..end],
+                longest: self.longest.get(start..end).unwrap_or_default(),
             }
         })
     }
@@ -253,6 +268,20 @@ impl Series<'_> {
             period = period.wrapping_add(step as u16);
             visit(period, unzigzag(count));
         }
+    }
+
+    /// In the order of their periods.
+    #[inline]
+    pub fn for_each_cell(&self, mut visit: impl FnMut(Cell)) {
+        let mut longest = self.longest.iter().map(|&it| Longest(it as u16));
+        self.visit(|period, count| {
+            visit(Cell {
+                label: self.label,
+                period,
+                count,
+                longest: longest.next().unwrap_or(Longest::UNKNOWN),
+            })
+        });
     }
 }
 

@@ -23,7 +23,7 @@ const GAPS_JOINED_WITHIN: Nanos = 10 * MINUTE;
 pub struct SummaryFooter {
     object: ObjectName,
     object_bytes: u64,
-    pub(super) labels: Arc<Arena<u8>>,
+    pub(crate) labels: Arc<Arena<u8>>,
     blocks: Arena<u8>,
     gaps: Vec<Gap>,
     segments: Arena<u8>,
@@ -113,7 +113,9 @@ impl SummaryFooter {
         let footer = Self::decode(entry, &part(entry.footer)?)?;
         for block in 0..footer.block_count() {
             let block = footer.block(&part(footer.extent(block)?)?)?;
-            block.unpack().map_err(|damage| footer.damaged(damage))?;
+            block
+                .unpack_all()
+                .map_err(|damage| footer.damaged(damage))?;
         }
         footer.all_segments()?.iter().try_for_each(|segment| {
             let (header, body) = (part(segment.header)?, part(segment.body)?);

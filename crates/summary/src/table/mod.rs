@@ -9,6 +9,8 @@ mod merge;
 mod promotion;
 mod writer;
 
+use crate::Longest;
+
 pub use block::Block;
 pub use footer::{Gap, SummaryFooter};
 pub use merge::merge_summaries;
@@ -22,6 +24,7 @@ pub(crate) struct Cell {
     /// Its number in the day.
     pub period: u16,
     pub count: i64,
+    pub longest: Longest,
 }
 
 impl Cell {
@@ -34,6 +37,7 @@ impl Cell {
             let is_same = place(next) == place(last);
             if is_same {
                 last.count = last.count.wrapping_add(next.count);
+                last.longest = last.longest.with(next.longest);
             }
             is_same
         });

@@ -1,4 +1,4 @@
-//! How far back a wave should reach.
+//! How far down a wave should reach.
 //!
 //! Row groups overlap in time: the newest millisecond of a thousand services lies in hundreds of them, each
 //! of which goes back for seconds. So a wave is not the next so many row groups, but all that reach a certain
@@ -7,30 +7,36 @@
 
 use stratum_model::TimeRange;
 
-use crate::top_k::{First, Top};
+use crate::top_k::Top;
 
-/// Some rows, and the scores of their times.
+/// Some rows, and the scores that they lie between.
 #[derive(Clone, Copy)]
 pub(super) struct Spread {
     best: i64,
     pub worst: i64,
-    rows: f64,
+    pub rows: f64,
 }
 
 impl Spread {
-    /// Those within the `wanted` times, of so many `rows` in `times`.
+    /// Those within the `wanted` times, of so many `rows` in `times`, scored by time.
     pub fn new(top: Top, times: TimeRange, wanted: TimeRange, rows: u64) -> Self {
         let length = |it: TimeRange| (i128::from(it.max) - i128::from(it.min) + 1).max(0) as f64;
         let part = times.intersection(wanted);
-        let ends = [part.min, part.max].map(|it| top.score(it));
+        let [one, other] = [part.min, part.max].map(|it| top.score(it));
         Self {
-            best: top.promise(part),
-            worst: ends[0].min(ends[1]),
+            best: one.max(other),
+            worst: one.min(other),
             rows: rows as f64 * length(part) / length(times).max(1.0),
         }
     }
 
-    fn rows_reaching(self, score: i64) -> f64 {
+    /// They all have one score.
+    pub fn at(score: i64, rows: f64) -> Self {
+        let (best, worst) = (score, score);
+        Self { best, worst, rows }
+    }
+
+    pub fn rows_reaching(self, score: i64) -> f64 {
         let length = |from: i64| self.best.abs_diff(from) as f64 + 1.0;
         match score > self.best {
             true => 0.0,
@@ -39,9 +45,8 @@ impl Spread {
     }
 
     /// The best score that so many `rows` are expected to reach, or the least of all if there are fewer.
-    pub fn horizon(all: &[Self], rows: usize) -> i64 {
-        let is_reached =
-            |score| all.iter().map(|it| it.rows_reaching(score)).sum::<f64>() >= rows as f64;
+    pub fn horizon(all: &[Self], rows: f64) -> i64 {
+        let is_reached = |score| all.iter().map(|it| it.rows_reaching(score)).sum::<f64>() >= rows;
         let (Some(mut low), Some(mut high)) = (
             all.iter()
                 .map(|it| it.worst)
@@ -60,22 +65,12 @@ impl Spread {
         }
         low
     }
-
-    /// How many of these may have one of the first so many `rows`, or reach the `horizon`. They have the most
-    /// promising first. Times say nothing of the slowest.
-    pub fn needed(top: Top, all: &[Self], rows: usize, horizon: i64) -> usize {
-        let horizon = match (top.first, rows) {
-            (First::Slowest, _) => return 0,
-            (_, 0) => horizon,
-            _ => horizon.min(Self::horizon(all, rows)),
-        };
-        all.partition_point(|it| it.best >= horizon)
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::top_k::First;
 
     /// Each row group has a thousand rows.
     fn needed(first: First, groups: &[(i64, i64)], rows: usize) -> usize {
@@ -85,12 +80,9 @@ mod tests {
             null_score: i64::MIN,
         };
         let spread = |&(min, max)| Spread::new(top, TimeRange { min, max }, TimeRange::ALL, 1000);
-        Spread::needed(
-            top,
-            &Vec::from_iter(groups.iter().map(spread)),
-            rows,
-            i64::MAX,
-        )
+        let all = Vec::from_iter(groups.iter().map(spread));
+        let horizon = Spread::horizon(&all, rows as f64);
+        all.iter().filter(|it| it.best >= horizon).count()
     }
 
     #[test]
