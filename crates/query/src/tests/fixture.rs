@@ -231,8 +231,9 @@ impl Fixture {
         };
         let mut outputs = outputs.unwrap();
         if summarizes && inputs[0].object.kind == Kind::Data {
-            let mut summarizer =
-                Summarizer::new(inputs[0].signal, 0).writing_timeline(self.writes_timelines).keeping_longest(!self.forgets_longest);
+            let mut summarizer = Summarizer::new(inputs[0].signal, 0)
+                .writing_timeline(self.writes_timelines)
+                .keeping_longest(!self.forgets_longest);
             for (entry, bytes) in whole.iter().filter(|(entry, _)| !entry.summarized) {
                 summarizer.add_file(entry, bytes).unwrap();
             }

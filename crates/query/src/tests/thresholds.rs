@@ -6,7 +6,8 @@ use std::thread;
 use stratum_model::{MINUTE, SECOND};
 
 use super::{
-    edges, fixture::Fixture, locate, peers::Conduct::Sound, random, summaries, timelines, waves, window,
+    edges, fixture::Fixture, locate, peers::Conduct::Sound, random, summaries, timelines, waves,
+    window,
 };
 
 fn with_tiny_thresholds(check: impl AsyncFn(u64) + Sync) {
