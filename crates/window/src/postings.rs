@@ -168,7 +168,7 @@ mod tests {
             positions in prop::collection::btree_set(0..3000u32, 0..1500),
             bounds in prop::collection::btree_set(0..3100u32, 0..12),
         ) {
-            let postings = positions.iter().map(|at| (at % 3 / 2, at << SEPARATOR_BITS | at % 5));
+            let postings = positions.iter().map(|at| (at % 3 / 2, (at << SEPARATOR_BITS) | (at % 5)));
             let lists = Lists::new(2, postings);
             let encoded = Postings::new(2, &lists);
             let bounds = Vec::from_iter(bounds);
