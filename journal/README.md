@@ -85,6 +85,7 @@ These eight, in order, explain why Stratum has its shape.
 |---|---|
 | [id-index.md](id-index.md) | finding a trace or an id anywhere in history |
 | [index-probes.md](index-probes.md), [rounds-for-rows.md](rounds-for-rows.md) | reading an index without its footer; counting beside the waves |
+| [pages-from-lists.md](pages-from-lists.md) | the newest and the slowest rows, from the lists of their terms and each count's longest span |
 | [rollups.md](rollups.md) | counts without reading rows, and remembered partial results |
 | [summaries.md](summaries.md) | exact counts of words, phrases and fields, without reading rows |
 | [segments.md](segments.md) | any filter within one service, from counts by shape and their projections |

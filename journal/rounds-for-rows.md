@@ -1,5 +1,7 @@
 # Fewer rounds for a page of rows
 
+*Counting in stages and tiers has been replaced: see [pages-from-lists.md](pages-from-lists.md).*
+
 **The problem.** At a fifth of the services, with five people asking, the slowest page of rows took 1.1 s, and the slowest search for slow spans 8.5 s. The target is 500 ms.
 I had each step of each scan logged (`STRATUM_LOG=stratum_scan::timeline=debug`), and read the slowest of each kind. This follows [rows-by-counts.md](rows-by-counts.md).
 

@@ -1,5 +1,7 @@
 # Finding the newest and the slowest rows
 
+*Counting in stages and tiers has been replaced: see [pages-from-lists.md](pages-from-lists.md).*
+
 **The problem.** A newest-first scan reads waves of row groups until it has enough. For a rare word that is every body back to the
 300th match, and for a word that a service never logs, all of them. `ORDER BY duration_ns DESC LIMIT 100` had no shortcut at all.
 

@@ -309,6 +309,11 @@ impl<O: Reducer> Morsels<O> {
         }
     }
 
+    /// For a wave of which most row groups are known to have one of the first rows.
+    pub async fn start_whole(&mut self, wave: Vec<Candidate>) -> Result<()> {
+        self.start_all(wave, Step::Whole).await
+    }
+
     /// Reads the rows that a wave has found.
     pub async fn reread(&mut self, found: Vec<Candidate>) -> Result<()> {
         self.start_all(found, Step::Reread).await

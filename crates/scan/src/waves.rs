@@ -9,7 +9,8 @@
 //!    the one before suggests. If that is much, summaries are asked more closely first.
 //! 4. A row that leads now may yet be beaten, and its other columns are most of its cost. So a large
 //!    wave only *finds* rows. A row group is read again, for whole rows, once nothing that is unread
-//!    could beat its best. This is late materialization.
+//!    could beat its best. This is late materialization. But if counts say that most of its row groups have one of the
+//!    first rows, that would only cost a round.
 //!
 //! Invariant: only rows that have been read raise the bar (`top_k`). Counts rule out where no row can match, and
 //! otherwise only order the work. So counts that are too high, as after a purge, cost a wave and never a row.
@@ -232,7 +233,11 @@ impl<'a> Waves<'a> {
         let groups = wave.len();
         let is_blind =
             scan.located.is_none() && (self.is_rare || self.waves == 0 && !has_found_ids);
-        morsels.start_wave(wave, is_blind).await?;
+        let winning = self.locator.counted_places(floor, promise);
+        match self.doubt == 1 && 4 * winning >= 3 * groups {
+            true => morsels.start_whole(wave).await?,
+            false => morsels.start_wave(wave, is_blind).await?,
+        }
         morsels.finish().await?;
         scan.counters.waves.add(usize::from(groups > 0));
         scan.log_step(format_args!("wave: {} rows", top_k.len()));

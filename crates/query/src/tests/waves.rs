@@ -91,6 +91,27 @@ async fn for_one_term_the_wave_after_its_counts_is_the_last() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn scattered_rows_that_counts_have_placed_are_read_once() {
+    let mut fixture = Fixture::new(3).await;
+    (fixture.summarizes, fixture.rows_per_second) = (true, Some(1e6));
+    for file in 0..120 {
+        let times = TimeRange::window(fixture.start + file * MINUTE, SECOND);
+        let mut records = records(&mut fixture, Signal::Logs, times, 1500);
+        if let Record::Log(_, log) = &mut records[0] {
+            log.body = "singed".into();
+        }
+        let flushed = fixture.commit(Signal::Logs, records).await;
+        fixture.merge(vec![flushed.into()], false).await;
+    }
+    let sql = "EXPLAIN ANALYZE SELECT * FROM logs WHERE has_token(body, 'singed') ORDER BY time DESC LIMIT 90";
+    let steps = fixture.lines(sql).await.concat();
+    let [waves, groups, again] =
+        ["waves", "row_groups_read", "row_groups_read_again"].map(|it| step(&steps, it));
+    assert_eq!((waves, again), (1, 0), "{steps}");
+    assert!((90..100).contains(&groups), "{steps}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn segments_tell_that_two_common_terms_never_meet() {
     let mut fixture = Fixture::new(2).await;
     (fixture.summarizes, fixture.rows_per_second) = (true, Some(1e6));

@@ -153,7 +153,7 @@ impl Locator {
         for (place, _) in &self.places {
             let mut spread = Spread::new(top, place.times, unread, place.rows);
             if top.first == First::Slowest {
-                let least = *DurationBucket::of(place.longest).durations().start();
+                let least = least_duration(place);
                 spread = Spread::at(least, if least <= promise { spread.rows } else { 0.0 });
             }
             if spread.rows > 0.0 {
@@ -166,6 +166,18 @@ impl Locator {
         // Within a period, rows may come in bursts.
         let expected = Spread::horizon(&expected, 1.5 * rows + top.rows as f64 / 8.0 + 2.0);
         expected.max(Spread::horizon(&sure, rows + (rows / 16.0).floor()))
+    }
+
+    /// How many places were counted to have a row that reaches the `floor`, and does not beat `promise`.
+    pub fn counted_places(&self, floor: i64, promise: i64) -> usize {
+        let (top, bounds) = (self.top, self.scan.filter.bounds());
+        let times = (top.window(floor).intersection(top.up_to(promise))).intersection(bounds);
+        let is_between = |place: &Place| match top.first {
+            First::Slowest => place.longest >= floor && least_duration(place) <= promise,
+            _ => true,
+        };
+        let places = self.places.iter().map(|it| &it.0);
+        (places.filter(|it| it.rows > 0 && times.covers(it.times) && is_between(it))).count()
     }
 
     /// How much of what is guessed a further count should cover, if so much seems to be `needed`.
@@ -427,6 +439,11 @@ fn with_stage(period: Place, of_long: Stage) -> (Place, Stage) {
         Stage::Final
     };
     (period, stage)
+}
+
+/// That of its longest span.
+fn least_duration(place: &Place) -> i64 {
+    *DurationBucket::of(place.longest).durations().start()
 }
 
 fn length(times: TimeRange) -> Nanos {
