@@ -578,8 +578,11 @@ impl Engine {
     ) -> Answering<'a, Vec<Trace>> {
         let text = format!("{search:?}");
         let work = move |session: Arc<Session>| async move {
-            let ids = traces::search(&session, &search).await?;
-            traces::fetch(&session, &ids, Oversized::Shortened).await
+            let session = &*session;
+            let fetch = |ids: Vec<_>| async move {
+                traces::fetch(session, &ids, Oversized::Shortened).await
+            };
+            traces::search_and(session, &search, fetch).await
         };
         self.find(tenant, "trace_search", text, work)
     }
@@ -592,7 +595,9 @@ impl Engine {
     ) -> Answering<'a, Vec<TraceSummary>> {
         let text = format!("{search:?}");
         let work = move |session: Arc<Session>| async move {
-            traces::summaries(&session, &traces::search(&session, &search).await?).await
+            let session = &*session;
+            let sum_up = |ids: Vec<_>| async move { traces::summaries(session, &ids).await };
+            traces::search_and(session, &search, sum_up).await
         };
         self.find(tenant, "trace_search", text, work)
     }

@@ -80,6 +80,7 @@ pub use self::{
     footer_cache::FooterCache,
     interrupt::{Interrupt, InterruptOnDrop},
     kept_footers::KeptFooters,
+    look_up::open_trace_filters,
     memory_pool::{QueryMemory, SPILL_BYTES_MAX},
     morsel::{Morsel, Step},
     page::{Pick, equal_rows_at_end, first_with_ties, pick_rows, row_digest},

@@ -6,11 +6,11 @@ use std::{collections::HashMap, sync::Arc};
 
 use futures::{StreamExt, stream};
 use stratum_format::{Key, KeyClass};
-use stratum_model::{Entry, Kind, TimeRanges};
+use stratum_model::{Entry, Kind, Part, Signal, TimeRanges};
 use stratum_plan::Postings;
 
 use self::in_object::in_object;
-use crate::{Result, Scan};
+use crate::{Execution, Result, Scan};
 
 const OBJECTS_AT_ONCE_MAX: usize = 1024;
 
@@ -32,8 +32,38 @@ pub(crate) fn indexes_of(scan: &Scan, keys: &[Key]) -> Vec<Arc<Entry>> {
     entries
 }
 
+/// Reads the footers and filters that a look-up of many traces needs before it can read any block. That is
+/// two rounds of GETs, which need not wait until the traces are known. The look-up will meet any error again.
+pub async fn open_trace_filters(query: &Execution) {
+    let (footers, reads) = (&query.resources.footers, &query.reads);
+    let open = |index: Arc<Entry>| async move {
+        if let Ok(footer) = footers.index(&index, reads).await
+            && let Some(extent) = footer.trace_filter()
+        {
+            footers.bloom(&index, extent, reads).await.ok();
+        }
+    };
+    // Few of the traces fall into any one part.
+    let mut uncut = (query.snapshot).parts_at(&query.tenant, Signal::Spans, Kind::Index, &[0]);
+    uncut.retain(|index| index.part == Part::WHOLE);
+    (stream::iter(uncut).for_each_concurrent(OBJECTS_AT_ONCE_MAX, open)).await;
+}
+
 /// `keys` are in order. With the look-ups that run beside it, there are so many entries `in_all`.
+///
+/// Each has a task of its own, so that the rows of one day are read while the blocks of others are searched.
 pub(crate) async fn look_up(
+    scan: &Scan,
+    keys: &[Key],
+    entries: Vec<Arc<Entry>>,
+    in_all: usize,
+) -> Result<Found> {
+    let (own, keys) = (scan.clone(), keys.to_vec());
+    let search = async move { in_objects(&own, &keys, entries, in_all).await };
+    scan.query.account.run(search).await
+}
+
+async fn in_objects(
     scan: &Scan,
     keys: &[Key],
     mut entries: Vec<Arc<Entry>>,

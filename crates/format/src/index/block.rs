@@ -71,7 +71,7 @@ impl IndexBlock {
             key = key
                 .checked_add(*step)
                 .filter(|key| key >> Key::BITS == 0)
-                .ok_or(Damage::new("a key is out of range"))?;
+                .ok_or_else(|| Damage::new("a key is out of range"))?;
             *step = key;
         }
         // Nearly every look-up ends here.

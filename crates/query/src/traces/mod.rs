@@ -14,7 +14,7 @@ pub(crate) use self::{
     calls::join,
     fetch::{Oversized, fetch},
     names::{operations, services},
-    search::search,
+    search::search_and,
     summaries::summaries,
 };
 pub use self::{

@@ -2,7 +2,7 @@
 
 use std::{collections::HashSet, sync::Arc};
 
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt, future::pending};
 use itertools::Itertools;
 use stratum_format::bytes_as_text;
 use stratum_model::{Signal, StoredSpan, TimeRange, TraceId, Value, attribute};
@@ -10,7 +10,7 @@ use stratum_plan::{
     AttributeMap, Comparison, Fixed, MemberTest, Members, Output, Pattern, Predicate, Scalar,
     ScanRequest, SortKey, like, members_of_value,
 };
-use stratum_scan::Result;
+use stratum_scan::{Result, open_trace_filters};
 
 use super::{
     fetch::in_traces,
@@ -33,11 +33,26 @@ pub struct TraceSearch {
     pub limit: usize,
 }
 
+/// What `read` makes of the traces that the search finds. It looks them up in the index, which is opened meanwhile.
+pub(crate) async fn search_and<T, F: Future<Output = Result<T>>>(
+    session: &Session,
+    wanted: &TraceSearch,
+    read: impl FnOnce(Vec<TraceId>) -> F,
+) -> Result<T> {
+    let answer = async { read(search(session, wanted).await?).await };
+    let opening = open_trace_filters(&session.query).then(|()| pending());
+    tokio::select! {
+        biased;
+        answer = answer => answer,
+        never = opening => never,
+    }
+}
+
 /// Newest first.
 ///
 /// One trace may have any number of the newest matching spans. So each further scan lists more spans,
 /// and only of the traces that have not been found yet.
-pub(crate) async fn search(session: &Session, search: &TraceSearch) -> Result<Vec<TraceId>> {
+async fn search(session: &Session, search: &TraceSearch) -> Result<Vec<TraceId>> {
     // A trace has many spans, but few that failed or were slow.
     let is_selective = !search.tags.is_empty() || search.duration_min_ns.is_some();
     let per_trace = if is_selective { 3 } else { 8 };
