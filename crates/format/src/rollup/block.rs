@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, ArrayRef, DictionaryArray, Int32Array, StringArray, TimestampNanosecondArray},
+    array::{ArrayRef, DictionaryArray, Int32Array, StringArray, TimestampNanosecondArray},
     datatypes::Int32Type,
 };
 use stratum_model::{Nanos, SpanKind, TimeRange};
@@ -141,7 +141,8 @@ impl Counts {
             lengths == [heads.cells.len(); 4] && [steps.len(), counts.len()] == [total as usize; 2];
         Damage::check(is_sound, "a rollup block's fields differ in length")?;
 
-        let (mut series, mut cells) = (Vec::new(), Vec::new());
+        let mut series = Vec::with_capacity(heads.cells.len());
+        let mut cells = Vec::with_capacity(counts.len());
         let (mut service, mut name, mut end) = (u32::MAX, u32::MAX, 0);
         for (position, &length) in heads.cells.iter().enumerate() {
             service = service.wrapping_add(heads.is_next_service[position].into());
@@ -202,21 +203,31 @@ impl Counts {
                 TimestampNanosecondArray::from_iter_values(self.cells.iter().map(|cell| cell.time));
             return Arc::new(times.with_timezone("UTC"));
         }
-        let value = |series: &Series| match column {
-            Fixed::Service => Some(self.services.get(series.service)),
-            Fixed::Name => Some(self.names.get(series.name)),
-            Fixed::Kind => Some(SpanKind::from_number(series.kind.into()).name()),
-            _ => series.severity.name(),
-        };
-        let values: StringArray = self.series.iter().map(value).collect();
         // NULL must be in the keys: Arrow's cast to views takes a NULL among the values for empty
         // text.
-        let key = |cell: &Cell| {
-            values
-                .is_valid(cell.series as usize)
-                .then_some(cell.series as i32)
+        let (values, key): (StringArray, fn(&Series) -> Option<u32>) = match column {
+            Fixed::Service => (
+                StringArray::from_iter_values(self.services.iter()),
+                |series| Some(series.service),
+            ),
+            Fixed::Name => (StringArray::from_iter_values(self.names.iter()), |series| {
+                Some(series.name)
+            }),
+            Fixed::Kind => (
+                StringArray::from_iter_values(SpanKind::ALL.iter().map(|it| it.name())),
+                |series| Some(SpanKind::from_number(series.kind.into()) as u32),
+            ),
+            _ => (StringArray::from(Severity::NAMES.to_vec()), |series| {
+                (series.severity.name()).map(|_| series.severity.number().into())
+            }),
         };
+        let key = |cell: &Cell| key(&self.series[cell.series as usize]).map(|it| it as i32);
         let keys: Int32Array = self.cells.iter().map(key).collect();
         Arc::new(DictionaryArray::<Int32Type>::new(keys, Arc::new(values)))
+    }
+
+    /// Keeps the cells whose verdicts are true.
+    pub fn retain(&mut self, mut verdicts: impl Iterator<Item = bool>) {
+        self.cells.retain(|_| verdicts.next() == Some(true));
     }
 }

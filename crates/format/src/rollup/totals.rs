@@ -31,12 +31,13 @@ impl RollupTotals {
     ) {
         let [service, level, name, kind, status] =
             Counts::DIMENSIONS.map(|it| columns.contains(&it));
+        // Neighbours mostly differ in nothing that is kept, and then need no look-up.
+        let (mut last, mut series, mut range, mut sum) = (None, 0, TimeRange::EMPTY, 0);
         for cells in counts.cells.chunk_by(|a, b| a.series == b.series) {
             let own = counts.series[cells[0].series as usize];
-            let mut number = |is_kept, name| if is_kept { self.names.number(name) } else { 0 };
-            let series = Series {
-                service: number(service, counts.services.get(own.service)),
-                name: number(name, counts.names.get(own.name)),
+            let kept = Series {
+                service: if service { own.service } else { 0 },
+                name: if name { own.name } else { 0 },
                 kind: if kind { own.kind } else { 0 },
                 severity: if level || status {
                     own.severity
@@ -44,11 +45,19 @@ impl RollupTotals {
                     Severity::default()
                 },
             };
-            let series = *self.series_numbers.entry(series).or_insert_with(|| {
-                self.series.push(series);
-                self.series.len() as u32 - 1
-            });
-            let (mut range, mut sum) = (TimeRange::EMPTY, 0);
+            if last.replace(kept) != Some(kept) {
+                let mut number = |is_kept, name| if is_kept { self.names.number(name) } else { 0 };
+                let renumbered = Series {
+                    service: number(service, counts.services.get(own.service)),
+                    name: number(name, counts.names.get(own.name)),
+                    ..kept
+                };
+                series = *self.series_numbers.entry(renumbered).or_insert_with(|| {
+                    self.series.push(renumbered);
+                    self.series.len() as u32 - 1
+                });
+                range = TimeRange::EMPTY;
+            }
             for cell in cells {
                 if !range.contains(cell.time) {
                     range = times_like(cell.time);

@@ -1,7 +1,7 @@
 //! Partial states from rollups: each cell is a row that stands for many.
 //!
-//! A *piece* is what one object has of one tile. Its cells are added up over all that the request does
-//! not read, and its states are cached. So a range that has moved on reads only its ends.
+//! A *piece* is what one object has of one tile. Its cells are filtered, and then added up over all that
+//! the output does not read, and its states are cached. So a range that has moved on reads only its ends.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
 use bytes::Bytes;
 use datafusion::execution::memory_pool::MemoryReservation;
 use futures::{
@@ -24,7 +24,7 @@ use stratum_plan::{Counter, RollupPlan, Share};
 use tokio::sync::mpsc;
 
 use super::{Aggregation, weighted::Weighted};
-use crate::{Columns, QueryError, Result, Scan, Threshold, producer::produce};
+use crate::{Columns, QueryError, Result, Scan, Threshold, evaluate::only_true, producer::produce};
 
 const OBJECTS_AT_ONCE_MAX: usize = 256;
 /// With more of the finest blocks than this, the edges were not thin after all.
@@ -34,8 +34,8 @@ const THIN_BLOCKS_MAX: Threshold = Threshold::new(128);
 const HELD_BYTES_MAX: Threshold = Threshold::new(2 << 20);
 /// A piece with more sums is passed on in parts, and is not cached.
 const SUMS_BYTES_MAX: Threshold = Threshold::new(2 << 20);
-/// One with fewer is added up as soon as it is fetched, beside those of other objects.
-const SMALL_SUMS_BYTES_MAX: Threshold = Threshold::new(512 << 10);
+/// One with fewer, as by 6,000 services, is added up as soon as it is fetched, beside those of other objects.
+const SMALL_SUMS_BYTES_MAX: Threshold = Threshold::new(1 << 20);
 /// About two milliseconds' work.
 const BLOCKS_PER_PERMIT: usize = 32;
 
@@ -342,15 +342,13 @@ impl RollupScan {
         Ok(())
     }
 
-    /// Those of a rollup's that the request reads.
+    /// Those of a rollup's that the output reads.
     fn columns(&self) -> Vec<Fixed> {
-        let is_read =
-            |&it: &Fixed| self.aggregation.reads(it) || self.scan.filter.reads(&Column::Fixed(it));
         let all = Counts::DIMENSIONS.into_iter().chain([Fixed::Time]);
-        all.filter(is_read).collect()
+        all.filter(|&it| self.aggregation.reads(it)).collect()
     }
 
-    /// Takes the first few of the `blocks`, and adds what they have of `times`.
+    /// Takes the first few of the `blocks`, and adds the cells of `times` that pass the filter.
     fn add_some(
         &self,
         Fetched { object, bytes, .. }: &Fetched,
@@ -363,19 +361,15 @@ impl RollupScan {
             let find = |names: &Vec<String>| names.binary_search_by(|it| it.as_str().cmp(service));
             self.services.as_ref().is_none_or(|it| find(it).is_ok())
         };
-        let tests_times = self.scan.filter.reads(&Column::Fixed(Fixed::Time));
-        let times_like = |time| match tests_times {
-            true => TimeRange::at(time),
-            false => self.aggregation.times_like(time),
-        };
         for _ in 0..BLOCKS_PER_PERMIT {
             let Some(place) = blocks.split_off_first() else {
                 break;
             };
             let counts =
                 footer.counts(&footer.blocks()[*place], &bytes[place], &[times], is_wanted);
-            let counts = counts.map_err(|error| self.damaged(entry, error))?;
-            totals.add(&counts, &columns, times_like);
+            let mut counts = counts.map_err(|error| self.damaged(entry, error))?;
+            (self.scan.filter).test_all(&mut counts, &self.scan.query.interrupt)?;
+            totals.add(&counts, &columns, |time| self.aggregation.times_like(time));
             if totals.memory_bytes() >= SUMS_BYTES_MAX.get() {
                 break;
             }
@@ -385,12 +379,30 @@ impl RollupScan {
 
     fn states(&self, totals: RollupTotals) -> Result<RecordBatch> {
         let mut cells = Weighted::of_rollup(&totals.into_counts(), &self.columns());
-        let interrupt = &self.scan.query.interrupt;
-        self.scan.filter.test_all(&mut cells, interrupt)?;
         match cells.len() {
             0 => self.aggregation.concat(&[]),
-            _ => self.aggregation.states(&mut cells, interrupt),
+            _ => (self.aggregation).states(&mut cells, &self.scan.query.interrupt),
         }
+    }
+}
+
+impl Columns for Counts {
+    fn len(&self) -> usize {
+        Counts::len(self)
+    }
+
+    fn column(&mut self, column: &Column) -> Result<ArrayRef> {
+        match *column {
+            Column::Fixed(column) => Ok(Counts::column(self, column)),
+            _ => unreachable!("rollups are chosen only for the columns that they have"),
+        }
+    }
+
+    fn keep(&mut self, verdicts: &BooleanArray) -> Result<()> {
+        if verdicts.true_count() < verdicts.len() {
+            self.retain(only_true(verdicts).values().iter());
+        }
+        Ok(())
     }
 }
 
