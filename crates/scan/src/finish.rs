@@ -28,7 +28,7 @@ use parking_lot::Mutex;
 use stratum_plan::{Output, ScanRequest, SortKey};
 
 use crate::{
-    aggregate::{Operators, deduplicated},
+    aggregate::{Operators, deduplicated, merge_percentiles},
     compacted,
     error::Result,
     execution::Execution,
@@ -84,12 +84,13 @@ pub fn finish(
 }
 
 /// Partial results that give the same answer as these, in less room if they can: with each group
-/// once, or with only the rows that are within the limit.
+/// once, and once more for its percentiles, or with only the rows that are within the limit.
 pub async fn condense(
     query: &Execution,
     request: &ScanRequest,
-    partial_results: Vec<RecordBatch>,
+    mut partial_results: Vec<RecordBatch>,
 ) -> Result<Vec<RecordBatch>> {
+    let percentiles = merge_percentiles(query, &request.output, &mut partial_results).await?;
     let batches = stream::iter(partial_results).map(Ok).boxed();
     let condensed = match request.output {
         Output::Rows(_) => finish(query, request, batches)?.stream,
@@ -103,6 +104,7 @@ pub async fn condense(
         }
     };
     condensed
+        .chain(stream::iter(percentiles).map(Ok))
         .map(|batch| Ok(compacted(&batch?)?))
         .try_collect()
         .await

@@ -13,6 +13,7 @@ use std::{
 
 use arrow::array::{Array, RecordBatch};
 use foyer::{Cache, CacheBuilder, S3FifoConfig};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use stratum_model::Digest;
 use tokio::{sync::OwnedMutexGuard, time::timeout};
@@ -61,8 +62,10 @@ pub trait Cached: Any + Clone + Send + Sync {
 }
 
 impl Cached for RecordBatch {
+    /// The percentiles of one value share a column.
     fn memory_bytes(&self) -> usize {
-        self.get_array_memory_size()
+        let distinct = (self.columns().iter()).dedup_by(|a, b| Arc::ptr_eq(a, b));
+        distinct.map(Array::get_array_memory_size).sum()
     }
 
     fn shrunk(self) -> Result<Self> {

@@ -230,30 +230,39 @@ impl Histogram {
         counts
     }
 
-    /// For each rank, the first value at which the count reaches it, and that count. `None` if there
-    /// are no rows.
-    pub fn at_ranks(&self, ranks: &[f64], is_descending: bool) -> Option<Vec<(Rounded, u64)>> {
+    /// In the order of their values.
+    pub fn sorted_counts(&self) -> Vec<(Rounded, u64)> {
         let mut counts = self.counts();
         if !self.listed.is_empty() {
-            counts.sort_by(|a, b| a.0.value().total_cmp(&b.0.value()));
+            sort_by_value(&mut counts);
         }
-        if is_descending {
-            counts.reverse();
-        }
-        let mut total = 0;
-        for (.., rows) in &mut counts {
-            total += *rows;
-            *rows = total;
-        }
-        let at_rank = |rank: &f64| {
-            // A hair less, since 0.07 × 100 is a hair over 7.
-            let rows = rank * total as f64 * (1.0 - 2.0 * f64::EPSILON);
-            counts
-                .get(counts.partition_point(|it| (it.1 as f64) < rows))
-                .copied()
-        };
-        ranks.iter().map(at_rank).collect()
+        counts
     }
+}
+
+pub(super) fn sort_by_value(counts: &mut [(Rounded, u64)]) {
+    counts.sort_by(|a, b| a.0.value().total_cmp(&b.0.value()));
+}
+
+/// For each rank, the first value at which the count reaches it, and that count. `None` if there are no rows.
+/// The `counts` are in the order in which they are ranked.
+pub(super) fn at_ranks(
+    mut counts: Vec<(Rounded, u64)>,
+    ranks: &[f64],
+) -> Option<Vec<(Rounded, u64)>> {
+    let mut total = 0;
+    for (.., rows) in &mut counts {
+        total += *rows;
+        *rows = total;
+    }
+    let at_rank = |rank: &f64| {
+        // A hair less, since 0.07 × 100 is a hair over 7.
+        let rows = rank * total as f64 * (1.0 - 2.0 * f64::EPSILON);
+        counts
+            .get(counts.partition_point(|it| (it.1 as f64) < rows))
+            .copied()
+    };
+    ranks.iter().map(at_rank).collect()
 }
 
 /// Appends a state.

@@ -24,6 +24,7 @@ mod match_lists;
 mod operators;
 mod partial;
 mod percentile;
+mod percentile_states;
 mod rollups;
 mod summaries;
 mod thinning;
@@ -38,6 +39,7 @@ pub(crate) use self::{
     percentile::counts_of_values,
     rollups::{RollupScan, cells_in},
     summaries::{SummaryScan, Unsettled},
+    thinning::merge_percentiles,
 };
 pub use self::{
     cache::{AggregateCache, Cached},

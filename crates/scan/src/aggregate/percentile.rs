@@ -25,7 +25,7 @@ use datafusion::{
 
 use super::{
     float_sums::floats,
-    histogram::{Histogram, Rounded, read_state, write_state},
+    histogram::{Histogram, Rounded, at_ranks, read_state, write_state},
 };
 
 /// SQL's `approx_percentile_cont`, in place of DataFusion's, and the measure of that name.
@@ -107,41 +107,37 @@ impl AggregateUDFImpl for Percentile {
 
 /// Those of some groups.
 #[derive(Debug, Default)]
-pub(super) struct Histograms {
+struct Histograms {
     each: Vec<Histogram>,
     heap_bytes: usize,
 }
 
 impl Histograms {
     #[inline]
-    pub fn add(&mut self, group: usize, value: Rounded, rows: u64) {
+    fn add(&mut self, group: usize, value: Rounded, rows: u64) {
         self.each[group].add(value, rows, &mut self.heap_bytes);
     }
 
-    pub fn grow_to(&mut self, group_count: usize) {
+    fn grow_to(&mut self, group_count: usize) {
         self.each.resize_with(group_count, Histogram::default);
     }
 
     /// Adds each state to its group.
-    pub fn merge(&mut self, states: &ArrayRef, groups: impl Iterator<Item = usize>) {
+    fn merge(&mut self, states: &ArrayRef, groups: impl Iterator<Item = usize>) {
         for (state, group) in states.as_binary::<i32>().iter().zip(groups) {
-            self.merge_state(group, state.unwrap_or_default());
+            self.each[group].merge(state.unwrap_or_default(), &mut self.heap_bytes);
         }
     }
 
-    pub fn merge_state(&mut self, group: usize, state: &[u8]) {
-        self.each[group].merge(state, &mut self.heap_bytes);
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = &Histogram> {
+    fn iter(&self) -> impl Iterator<Item = &Histogram> {
         self.each.iter()
     }
 
-    pub fn states(&self) -> ArrayRef {
+    fn states(&self) -> ArrayRef {
         states_of(self.iter().map(Histogram::counts))
     }
 
-    pub fn memory_bytes(&self) -> usize {
+    fn memory_bytes(&self) -> usize {
         self.each.capacity() * size_of::<Histogram>() + self.heap_bytes
     }
 
@@ -207,7 +203,13 @@ impl Percentiles {
     }
 
     fn results(&self, histograms: &Histograms) -> Result<ArrayRef> {
-        let at_rank = |it: &Histogram| Some(it.at_ranks(&[self.rank], self.is_descending)?[0].0);
+        let at_rank = |histogram: &Histogram| {
+            let mut counts = histogram.sorted_counts();
+            if self.is_descending {
+                counts.reverse();
+            }
+            Some(at_ranks(counts, &[self.rank])?[0].0)
+        };
         let values = histograms.iter().map(|it| at_rank(it).map(Rounded::value));
         let values = ColumnarValue::Array(Arc::new(Float64Array::from_iter(values)));
         (values.cast_to(&self.data_type, None)?).into_array(histograms.each.len())

@@ -2,14 +2,11 @@
 //!
 //! A day's latency of 3,000 services is tens of megabytes of states, and 5 MB once they are merged. A worker
 //! of SQL would need a process of its own for that. With three ranks, it is sent 60 kB.
-//!
-//! The count of each value that is dropped moves to the next that is kept. So the total stays, and so does
-//! the count up to each kept value, which is all that a percentile at its rank depends on.
 
 use std::sync::Arc;
 
 use arrow::{
-    array::{ArrayRef, RecordBatch},
+    array::{AsArray, RecordBatch},
     datatypes::SchemaRef,
 };
 use datafusion::physical_plan::aggregates::{
@@ -17,13 +14,9 @@ use datafusion::physical_plan::aggregates::{
     order::GroupOrdering,
 };
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
-use stratum_plan::{Measure, Output, ScanRequest};
+use stratum_plan::{Measure, Output, Scalar, ScanRequest};
 
-use super::{
-    Operators,
-    deduplicate::empty_states,
-    percentile::{Histograms, states_of},
-};
+use super::{Operators, deduplicate::empty_states, percentile_states::PercentileStates};
 use crate::{Execution, Result, Threshold, producer::produce};
 
 type States = BoxStream<'static, Result<RecordBatch>>;
@@ -37,8 +30,14 @@ struct Merger {
     schema: SchemaRef,
     key_count: usize,
     groups: Box<dyn GroupValues>,
-    /// For each percentile, with its column.
-    histograms: Vec<(usize, Histograms)>,
+    arguments: Vec<Argument>,
+}
+
+/// The percentiles of one value all have the same states, which are merged once.
+struct Argument {
+    of: Scalar,
+    columns: Vec<usize>,
+    states: PercentileStates,
 }
 
 /// Takes all the partial results of a request. Gives some that have the same answer at its
@@ -71,12 +70,14 @@ pub fn thinned(query: &Arc<Execution>, request: &ScanRequest, states: States) ->
                 for batch in others.into_iter().flatten() {
                     send(batch).await;
                 }
+                for Argument { states, .. } in &mut merger.arguments {
+                    states.merge_if_large(&query).await?;
+                }
                 let bytes = merger.memory_bytes();
                 fits = bytes <= BYTES_MAX.get() && memory.try_resize(bytes).is_ok();
             }
-            let permit = query.cpu_permit().await;
-            let merged = merger.finish(fits.then_some(&ranks))?;
-            drop((permit, memory));
+            let merged = merger.finish(&query, fits.then(|| ranks.into())).await?;
+            drop(memory);
             if let Some(merged) = merged {
                 send(merged).await;
             }
@@ -88,16 +89,47 @@ pub fn thinned(query: &Arc<Execution>, request: &ScanRequest, states: States) ->
     })
 }
 
+/// Takes the percentiles out of partial results, and gives one batch that has them for each group. The other
+/// measures stay. Nothing is taken if there are no keys.
+pub(crate) async fn merge_percentiles(
+    query: &Execution,
+    output: &Output,
+    batches: &mut Vec<RecordBatch>,
+) -> Result<Option<RecordBatch>> {
+    let (keys, measures) = output.parts();
+    if keys.is_empty() || !(measures.iter()).any(|it| matches!(it, Measure::Percentile(..))) {
+        return Ok(None);
+    }
+    let (mut merger, memory) = (Merger::new(output)?, query.reserve("percentiles"));
+    for batch in std::mem::take(batches) {
+        batches.extend(merger.take_percentiles(&batch)?);
+        memory.try_resize(merger.memory_bytes())?;
+    }
+    merger.finish(query, None).await
+}
+
 impl Merger {
     fn new(output: &Output) -> Result<Self> {
         let (operators, (keys, measures)) = (Operators::new(output)?, output.parts());
         let of_keys = operators.states.project(&Vec::from_iter(0..keys.len()))?;
-        let places = measures.iter().zip(&operators.places);
-        let places = places.filter(|it| matches!(it.0, Measure::Percentile(..)));
+        let mut arguments = Vec::<Argument>::new();
+        for (measure, place) in measures.iter().zip(&operators.places) {
+            let Measure::Percentile(of, _) = measure else {
+                continue;
+            };
+            match arguments.iter_mut().find(|it| it.of == *of) {
+                Some(same) => same.columns.push(place.start),
+                None => arguments.push(Argument {
+                    of: of.clone(),
+                    columns: vec![place.start],
+                    states: PercentileStates::default(),
+                }),
+            }
+        }
         Ok(Self {
             key_count: keys.len(),
             groups: new_group_values(of_keys.into(), &GroupOrdering::None)?,
-            histograms: Vec::from_iter(places.map(|it| (it.1.start, Histograms::default()))),
+            arguments,
             schema: operators.states,
         })
     }
@@ -107,23 +139,32 @@ impl Merger {
         let (mut columns, mut groups) = (states.columns().to_vec(), Vec::new());
         self.groups
             .intern(&columns[..self.key_count], &mut groups)?;
-        for (place, histograms) in &mut self.histograms {
-            histograms.grow_to(self.groups.len());
-            histograms.merge(&columns[*place], groups.iter().copied());
-            columns[*place] = empty_states(self.schema.field(*place), groups.len());
+        let mut others = columns.len() - self.key_count;
+        for argument in &mut self.arguments {
+            let own = states.column(argument.columns[0]).as_binary::<i32>();
+            for (state, &group) in own.iter().zip(&groups) {
+                argument.states.push(group, state.unwrap_or_default());
+            }
+            for &place in &argument.columns {
+                columns[place] = empty_states(self.schema.field(place), groups.len());
+            }
+            others -= argument.columns.len();
         }
-        let has_others = self.key_count + self.histograms.len() < columns.len();
-        let others = has_others.then(|| RecordBatch::try_new(self.schema.clone(), columns));
+        let others = (others > 0).then(|| RecordBatch::try_new(self.schema.clone(), columns));
         Ok(others.transpose()?)
     }
 
     fn memory_bytes(&self) -> usize {
-        let each = self.histograms.iter().map(|it| it.1.memory_bytes());
+        let each = self.arguments.iter().map(|it| it.states.memory_bytes());
         self.groups.size() + each.sum::<usize>()
     }
 
     /// With `ranks`, it keeps only the values at those. `None` if there are no groups.
-    fn finish(mut self, ranks: Option<&[f64]>) -> Result<Option<RecordBatch>> {
+    async fn finish(
+        mut self,
+        query: &Execution,
+        ranks: Option<Arc<[f64]>>,
+    ) -> Result<Option<RecordBatch>> {
         let count = self.groups.len();
         if count == 0 {
             return Ok(None);
@@ -131,48 +172,11 @@ impl Merger {
         let mut columns = self.groups.emit(datafusion::logical_expr::EmitTo::All)?;
         let others = self.schema.fields().iter().skip(self.key_count);
         columns.extend(others.map(|field| empty_states(field, count)));
-        for (place, all) in &self.histograms {
-            columns[*place] = ranks.map_or_else(|| all.states(), |it| thin_states(all, it));
+        for mut argument in self.arguments {
+            argument.states.merge(query, ranks.clone()).await?;
+            let merged = argument.states.to_array();
+            (argument.columns.iter()).for_each(|&place| columns[place] = merged.clone());
         }
         Ok(Some(RecordBatch::try_new(self.schema, columns)?))
-    }
-}
-
-/// `ranks` are in order, and end with 1.
-fn thin_states(histograms: &Histograms, ranks: &[f64]) -> ArrayRef {
-    states_of(histograms.iter().map(|histogram| {
-        let (kept, mut before) = (histogram.at_ranks(ranks, false).unwrap_or_default(), 0);
-        let own = move |(value, so_far)| (value, so_far - std::mem::replace(&mut before, so_far));
-        kept.into_iter().map(own).filter(|it| it.1 > 0)
-    }))
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::{super::histogram::Rounded, *};
-
-    proptest! {
-        #[test]
-        fn a_thin_state_has_the_same_values_at_its_ranks(
-            rows in prop::collection::vec((-50..3_000, 1..9u64), 0..300),
-            percents in prop::collection::btree_set(0..=100u8, 1..5),
-        ) {
-            let ranks = Vec::from_iter(percents.iter().map(|&it| f64::from(it) / 100.0).chain([1.0]));
-            let [mut whole, mut thin] = [(); 2].map(|()| Histograms::default());
-            whole.grow_to(1);
-            thin.grow_to(1);
-            for (halves, count) in rows {
-                whole.add(0, Rounded::of(f64::from(halves) / 2.0), count);
-            }
-            thin.merge(&thin_states(&whole, &ranks), 0..1);
-            let values = |all: &Histograms| {
-                let found = all.iter().flat_map(|it| it.at_ranks(&ranks, false)).flatten();
-                Vec::from_iter(found.map(|it| it.0.value()))
-            };
-            prop_assert_eq!(values(&thin), values(&whole));
-            prop_assert!(thin.iter().flat_map(|it| it.counts()).count() <= ranks.len());
-        }
     }
 }

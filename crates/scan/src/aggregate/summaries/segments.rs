@@ -5,6 +5,7 @@
 
 use std::{ops::Range, sync::Arc};
 
+use datafusion::execution::memory_pool::MemoryReservation;
 use itertools::Itertools;
 use stratum_model::{DAY, Entry, Nanos, TimeRange};
 use stratum_plan::summaries::{Periods, SummaryPlan, Tile};
@@ -16,6 +17,7 @@ use tokio::task::JoinSet;
 use super::{
     SummaryScan,
     classes::Classified,
+    shapes::Shapes,
     sums::Sums,
     task::{Room, SegmentSums, SegmentTask, WantedSegment},
 };
@@ -81,12 +83,13 @@ impl SummaryScan {
         Ok(bytes)
     }
 
-    /// Gives `add` the sums of each segment, under a CPU permit.
+    /// Adds the sums of each segment to `shapes`, which `memory` is for.
     pub(super) async fn read_segments(
         self: &Arc<Self>,
         asked: &Asked,
         objects: &[Object],
-        mut add: impl FnMut(&Sums, &[Nanos]) -> Result<()>,
+        shapes: &mut Shapes,
+        memory: &MemoryReservation,
     ) -> Result<()> {
         let (mut ready, tasks) = self.recall(asked, objects).await?;
         let (mut tasks, mut running) = (tasks.into_iter(), JoinSet::new());
@@ -99,7 +102,11 @@ impl SummaryScan {
             }
             let mut permit = self.scan.query.cpu_permit().await;
             for (sums, times) in ready {
-                add(&sums, &times)?;
+                shapes.add(&sums, &times);
+                if let Some(durations) = &mut shapes.durations {
+                    durations.merge_if_large(&self.scan.query).await?;
+                }
+                memory.try_resize(shapes.memory_bytes())?;
                 permit.pause().await;
             }
             drop((permit, room));

@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     Result, Threshold,
-    aggregate::{percentile::Histograms, weighted::Weighted},
+    aggregate::{percentile_states::PercentileStates, weighted::Weighted},
     evaluate::Columns,
 };
 
@@ -60,7 +60,7 @@ pub(super) struct Shapes {
     /// By shape.
     pub rows: Vec<i64>,
     /// Likewise, if the output has percentiles. Kept beside the shapes, they need not be judged.
-    pub durations: Option<Histograms>,
+    pub durations: Option<PercentileStates>,
     pub bodies: Numbered<Content>,
     /// Each has a value for each of the query's fields.
     pub values: Numbered<Vec<FieldValue>>,
@@ -97,7 +97,7 @@ impl<T: Clone + Eq + std::hash::Hash> Numbered<T> {
 
 impl Shapes {
     /// `times` has the start of each class of ticks.
-    fn add(&mut self, sums: &Sums, times: &[Nanos]) {
+    pub fn add(&mut self, sums: &Sums, times: &[Nanos]) {
         let stream = |(service, values): &_| {
             (
                 self.services.number_of(service),
@@ -125,15 +125,17 @@ impl Shapes {
             self.rows.resize(self.shapes.values.len(), 0);
             self.rows[number] += sum.rows;
             if let Some(all) = &mut self.durations {
-                all.grow_to(self.rows.len());
-                all.merge_state(number, sums.durations.get(at));
+                all.push(number, sums.durations.get(at));
             }
         }
     }
 
     pub fn memory_bytes(&self) -> usize {
         self.rows.len() * BYTES_PER_SHAPE
-            + self.durations.as_ref().map_or(0, Histograms::memory_bytes)
+            + self
+                .durations
+                .as_ref()
+                .map_or(0, PercentileStates::memory_bytes)
             + (self.values.values.len() + 2 * self.bodies.values.len()) * 256
     }
 }
@@ -190,12 +192,11 @@ impl SummaryScan {
         };
         loop {
             let (mut shapes, memory) = (Shapes::default(), self.scan.query.reserve("shapes"));
-            shapes.durations = self.plan.has_percentiles().then(Histograms::default);
-            let add = |sums: &Sums, times: &[Nanos]| {
-                shapes.add(sums, times);
-                Ok(memory.try_resize(shapes.memory_bytes())?)
-            };
-            self.read_segments(&asked, &objects, add).await?;
+            shapes.durations = self.plan.has_percentiles().then(PercentileStates::default);
+            (self.read_segments(&asked, &objects, &mut shapes, &memory)).await?;
+            if let Some(durations) = &mut shapes.durations {
+                durations.merge(&self.scan.query, None).await?;
+            }
             let _permit = self.scan.query.cpu_permit().await;
             let (passing, undecided) = self.judge_shapes(tile, &shapes)?;
             if asked.buckets.len() == tile.period_count() || undecided.by_service.is_empty() {
@@ -236,7 +237,7 @@ impl SummaryScan {
             ));
         }
         let mut rows = Weighted::new(columns, all.rows.iter().copied());
-        rows.durations = all.durations.as_ref().map(Histograms::states);
+        rows.durations = all.durations.as_ref().map(PercentileStates::to_array);
         let of_fields = self.judge_fields(&mut rows, shapes, values)?;
         let mut verdicts = Vec::new();
         for (row, shape) in shapes.iter().enumerate() {

@@ -38,7 +38,10 @@ use super::{
 };
 use crate::{
     Columns, QueryError, Result, Scan,
-    aggregate::{Aggregation, Cached, histogram::Rounded, percentile::Histograms},
+    aggregate::{
+        Aggregation, Cached,
+        histogram::{Rounded, write_state},
+    },
     producer::produce,
 };
 
@@ -160,8 +163,10 @@ impl SummaryScan {
             self.scan.query.cpu_permit().await,
             self.scan.query.reserve("shapes"),
         );
-        let mut shapes = Shapes::default();
-        shapes.durations = self.plan.has_percentiles().then(Histograms::default);
+        let mut shapes = Shapes {
+            durations: self.plan.has_percentiles().then(Default::default),
+            ..Shapes::default()
+        };
         for section in sections {
             self.add_cells(plan, &section, &mut shapes);
             memory.try_resize(shapes.memory_bytes())?;
@@ -216,6 +221,7 @@ impl SummaryScan {
         // The number among all shapes' of each of the section's own, once it has been met.
         let mut services = vec![None; section.service_count()];
         let (mut bodies, mut values) = (Vec::new(), [Vec::new(), Vec::new()]);
+        let mut state = Vec::new();
         for (&cell, &rows) in &counted.cells {
             let ([content, attributes, stream], (severity, has_body)) =
                 (cell.classes, cell.severity());
@@ -257,8 +263,9 @@ impl SummaryScan {
             all.rows.resize(all.shapes.values.len(), 0);
             all.rows[number] += rows as i64;
             if let Some(durations) = &mut all.durations {
-                durations.grow_to(all.rows.len());
-                durations.add(number, Rounded::Bucket(own), rows);
+                state.clear();
+                write_state(std::iter::once((Rounded::Bucket(own), rows)), &mut state);
+                durations.push(number, &state);
             }
         }
     }
