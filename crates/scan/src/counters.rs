@@ -40,6 +40,7 @@ counters! {
     summary_segments_from_cache,
     summary_segments_on_peers,
     summary_periods_scanned,
+    summary_periods_subtracted,
     timeline_pages_read,
     timeline_pages_from_cache,
     timeline_edges_counted,

@@ -17,6 +17,9 @@ use crate::{Columns, Compiler, Formula, Interrupt, Result, Selected, Threshold, 
 /// With more keys than this, reading the index could cost more than the scan that it is to save.
 const KEYS_MAX: Threshold = Threshold::new(2_000);
 
+/// Among more named services, the index is asked which of them have a host or an attribute.
+const UNASKED_SERVICES_MAX: Threshold = Threshold::new(4);
+
 const BODY: Column = Column::Fixed(Fixed::Body);
 
 type Traces = HashSet<TraceId, ahash::RandomState>;
@@ -162,7 +165,7 @@ impl Filter {
         !self.seeks_hidden_ids && self.other_tests.iter().any(|it| !it.phrases.is_empty())
     }
 
-    /// In order. None if the index could rule nothing out, or would only name the services that are
+    /// In order. None if the index could rule nothing out, or would only name the few services that are
     /// named already.
     pub(crate) fn keys_to_look_up(&self) -> Vec<Key> {
         let is_wanted = |key: Key| match key.class() {
@@ -170,8 +173,8 @@ impl Filter {
             KeyClass::Trait => !self.names_ids,
             KeyClass::Word => false,
         };
-        let is_useful =
-            self.seeks_ids() || self.services().is_none() && self.condition.needs_key(is_wanted);
+        let is_wide = || (self.services()).is_none_or(|it| it.len() > UNASKED_SERVICES_MAX.get());
+        let is_useful = self.seeks_ids() || self.condition.needs_key(is_wanted) && is_wide();
         let mut keys = self.condition.keys();
         keys.retain(|&key| is_useful && is_wanted(key));
         keys.sort_unstable();

@@ -52,6 +52,15 @@ impl Pending {
         (part(Periods::without), part(Periods::within))
     }
 
+    /// What it has beyond `other`, which must not name a service in a period that this has everywhere.
+    pub fn without(&self, other: &Self) -> Self {
+        let mut rest = Self::everywhere(self.everywhere.without(other.everywhere));
+        assert!((other.by_service.values()).all(|it| it.within(rest.everywhere).is_empty()));
+        (self.by_service.iter())
+            .for_each(|(name, own)| rest.add(name, own.without(other.of(name))));
+        rest
+    }
+
     /// About what it takes.
     pub fn memory_bytes(&self) -> usize {
         self.by_service.keys().map(|name| 128 + name.len()).sum()

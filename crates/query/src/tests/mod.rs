@@ -14,6 +14,7 @@ mod lease;
 mod locate;
 mod members;
 mod memory;
+mod negations;
 mod peers;
 mod priority;
 mod progress;

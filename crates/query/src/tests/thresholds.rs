@@ -6,8 +6,8 @@ use std::thread;
 use stratum_model::{MINUTE, SECOND};
 
 use super::{
-    edges, fixture::Fixture, locate, peers::Conduct::Sound, random, summaries, timelines, waves,
-    window,
+    edges, fixture::Fixture, locate, negations, peers::Conduct::Sound, random, summaries,
+    timelines, waves, window,
 };
 
 fn with_tiny_thresholds(check: impl AsyncFn(u64) + Sync) {
@@ -56,6 +56,11 @@ fn summaries_answer_as_a_full_scan() {
 #[test]
 fn timelines_answer_as_a_full_scan() {
     with_tiny_thresholds(async |seed| _ = timelines::check(seed + 9_000).await);
+}
+
+#[test]
+fn negations_count_as_a_full_scan() {
+    with_tiny_thresholds(async |seed| _ = negations::check(seed + 9_000).await);
 }
 
 #[test]

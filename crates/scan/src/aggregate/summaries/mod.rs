@@ -16,6 +16,7 @@
 
 mod blocks;
 mod classes;
+mod negations;
 mod patterns;
 mod segments;
 mod shapes;
@@ -44,9 +45,12 @@ use tokio::{
     task::JoinSet,
 };
 
-use self::classes::{BucketClass, Classified};
 pub use self::task::{SegmentSums, SegmentTask};
 pub(super) use self::terms::time_column;
+use self::{
+    classes::{BucketClass, Classified},
+    negations::Negations,
+};
 use super::{Aggregation, Cached, weighted::Weighted};
 use crate::{
     Compiler, QueryError, Result, Scan, Threshold, evaluate::Formula, producer::produce,
@@ -80,6 +84,8 @@ pub(crate) struct SummaryScan {
     wide_tiles: Semaphore,
     /// Shared by the tiles that are being counted, unless one needs all of the query's memory.
     counting: RwLock<()>,
+    /// Made once a tile has rows to scan.
+    negations: OnceLock<Option<Negations>>,
 }
 
 type Results = mpsc::Sender<RecordBatch>;
@@ -149,6 +155,7 @@ impl SummaryScan {
             unreserved: Semaphore::new(query.resources.cores).into(),
             wide_tiles: Semaphore::new(2),
             counting: RwLock::default(),
+            negations: OnceLock::new(),
         })
     }
 
@@ -218,7 +225,10 @@ impl SummaryScan {
         }
         match unsettled {
             Some(places) => places.lock().extend(missing.places(tile)),
-            None => self.scan_rows(tile, &missing, results).await?,
+            None => {
+                let missing = self.subtract_negated(tile, missing, results).await?;
+                self.scan_rows(tile, &missing, results).await?
+            }
         }
         Ok(())
     }
@@ -353,30 +363,35 @@ impl SummaryScan {
     }
 
     async fn scan_rows(&self, tile: Tile, pending: &Pending, results: &Results) -> Result<()> {
-        let Some((times, test)) = pending.rows(tile) else {
+        let Some(scan) = self.scan_of(tile, pending, &self.scan.request.predicate)? else {
             return Ok(());
         };
-        let Scan {
-            query,
-            request,
-            counters,
-            ..
-        } = &self.scan;
         let periods = pending.by_service.values().chain([&pending.everywhere]);
-        counters
-            .summary_periods_scanned
-            .add(periods.map(|it| it.count()).sum());
-        let predicate = Predicate::all([request.predicate.clone(), test]);
-        let request = ScanRequest {
-            times,
-            predicate,
-            ..ScanRequest::clone(request)
-        };
-        let scan = Scan::new(query.clone(), request, counters.clone())?;
-        let mut states = scan.read_share(Share::Instead(Counter::Summaries, times));
+        (scan.counters.summary_periods_scanned).add(periods.map(|it| it.count()).sum());
+        let mut states = scan.read_share(scan.share);
         while let Some(states) = states.try_next().await?
             && results.send(states).await.is_ok()
         {}
         Ok(())
+    }
+
+    /// Of the summarized rows that are `pending` and pass the `predicate`. `None` if none is pending.
+    fn scan_of(
+        &self,
+        tile: Tile,
+        pending: &Pending,
+        predicate: &Predicate,
+    ) -> Result<Option<Scan>> {
+        let Some((times, test)) = pending.rows(tile) else {
+            return Ok(None);
+        };
+        let request = ScanRequest {
+            times,
+            predicate: Predicate::all([predicate.clone(), test]),
+            ..ScanRequest::clone(&self.scan.request)
+        };
+        let mut scan = Scan::new(self.scan.query.clone(), request, self.scan.counters.clone())?;
+        scan.share = Share::Instead(Counter::Summaries, times);
+        Ok(Some(scan))
     }
 }
