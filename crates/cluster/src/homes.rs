@@ -43,6 +43,11 @@ impl Homes {
         &self.0[node].address
     }
 
+    /// The node that advertises this address.
+    pub fn find(&self, address: &str) -> Option<usize> {
+        self.0.iter().position(|node| *node.address == *address)
+    }
+
     /// Every node, the object's first home first. The second is the first if that one leaves.
     pub fn of(&self, object: &ObjectName) -> Vec<usize> {
         let mut nodes = Vec::from_iter(0..self.count());

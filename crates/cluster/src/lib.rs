@@ -1,8 +1,8 @@
-//! Scatter and gather: shares a large scan among the query nodes.
+//! Scatter and gather: shares a scan among the query nodes, each file to its home (`homes`).
 //!
-//! 1. The node that was asked prunes as ever, and offers each morsel that is left to `scatter`.
-//!    Until those add up to more than a small query would read, it gets them all back.
-//! 2. `schedule` gives each further morsel a home node, and packs them into tasks.
+//! 1. The node that was asked has each home open its files, and offers the morsels that are left to
+//!    `scatter`. A scan of small files does neither.
+//! 2. `schedule` queues each morsel for its home, and packs them into tasks.
 //! 3. A task (`wire`) carries the `ScanRequest` as it is, and the row groups to read. `peers` sends
 //!    it.
 //! 4. The peer (`remote_tasks`) compiles the request, reads those row groups and answers with what

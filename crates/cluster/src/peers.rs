@@ -9,8 +9,9 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use datafusion::execution::memory_pool::MemoryReservation;
 use parking_lot::Mutex;
+use stratum_model::ObjectName;
 use stratum_net::Peers;
-use stratum_scan::Execution;
+use stratum_scan::{Execution, Scan};
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep, timeout},
@@ -19,7 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     HERE, Homes,
-    wire::{PATH, PROBE_PATH, Refusal, Task, TaskReply},
+    wire::{Done, PATH, PROBE_PATH, Refusal, Task, TaskReply},
 };
 
 /// Each is a connection.
@@ -31,7 +32,7 @@ pub(crate) const REST_WHEN_SILENT: Duration = Duration::from_secs(5);
 pub struct QueryPeers {
     /// For small queries, and for large ones. A connection is served by the threads that opened it.
     lanes: [Lane; 2],
-    /// A scan stays on this node until it has this much to read.
+    /// A scan stays on this node while its files have no more bytes and rows than this.
     pub(crate) above_bytes: usize,
     /// The least that a peer is waited for.
     pub(crate) timeout: Duration,
@@ -115,12 +116,18 @@ impl QueryPeers {
         Some(homes.address(home).clone()).filter(|it| home != HERE && !self.is_resting(it))
     }
 
-    /// `None` if no other node is worth asking now.
-    pub(crate) fn helpers(&self) -> Option<Homes> {
+    /// The first of an object's homes that is not resting, unless that is this node.
+    pub(crate) fn living_home_of(&self, object: &ObjectName) -> Option<Arc<str>> {
         let homes = self.homes();
-        (HERE + 1..homes.count())
-            .any(|peer| !self.is_resting(homes.address(peer)))
-            .then_some(homes)
+        let mut peers = homes.of(object).into_iter().take_while(|&it| it != HERE);
+        let home = peers.find(|&it| !self.is_resting(homes.address(it)))?;
+        Some(homes.address(home).clone())
+    }
+
+    /// Whether any other node is worth asking now.
+    pub(crate) fn has_helpers(&self) -> bool {
+        let homes = self.homes();
+        (HERE + 1..homes.count()).any(|peer| !self.is_resting(homes.address(peer)))
     }
 
     pub(crate) fn is_resting(&self, peer: &str) -> bool {
@@ -129,6 +136,23 @@ impl QueryPeers {
             .resting_until
             .get(peer)
             .is_some_and(|until| Instant::now() < *until)
+    }
+
+    /// One call, for a task that the asking node can also do itself. It waits for the `patience` at most.
+    pub(crate) async fn ask(
+        &self,
+        peer: &str,
+        task: &Task,
+        scan: &Scan,
+        patience: Duration,
+    ) -> Result<Done, TaskFailure> {
+        let memory = scan.query.reserve("reply");
+        let reply = timeout(patience, self.call(peer, task, &scan.query, &memory)).await;
+        let reply = reply.unwrap_or(Err(TaskFailure::Overdue));
+        let outcome = reply.and_then(|it| it.outcome.map_err(TaskFailure::Refused));
+        let name = outcome.as_ref().map_or_else(TaskFailure::name, |_| "done");
+        metrics::counter!("stratum_query_tasks_total", "outcome" => name).increment(1);
+        outcome.inspect(|done| scan.counters.add(&done.counters))
     }
 
     /// Charges the wait, and what the peer spent, to the `query`. Dropping the future closes the

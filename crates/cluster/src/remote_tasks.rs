@@ -142,6 +142,7 @@ impl RemoteTasks {
             splits,
             window_files,
             segments,
+            openings,
         } = task;
         let resources = self.resources.clone();
         // With no files, and no partial answers: it reads the splits, all of them, and nothing
@@ -170,6 +171,14 @@ impl RemoteTasks {
             if let Some(segments) = segments {
                 return Ok(Done {
                     sums: Some(scan.sum_segments(&segments, REPLY_BYTES_MAX).await?),
+                    counters: scan.counters.counts(),
+                    ..Done::default()
+                });
+            }
+            if !openings.is_empty() {
+                let opened = scan.open_for_peer(&openings).await?;
+                return Ok(Done {
+                    opened: opened.into_iter().map(|groups| (groups,)).collect(),
                     counters: scan.counters.counts(),
                     ..Done::default()
                 });
@@ -214,14 +223,14 @@ impl RemoteTasks {
         }
     }
 
-    /// Where smaller queries queue for the cores already, a task would only add the cost of moving it.
+    /// Where smaller queries queue for the cores already, a large one's task would only add the cost of moving it.
+    /// But a small query comes for what this node has cached.
     fn admit(&self, RemoteScan { account, .. }: &RemoteScan, task: &Task) -> Option<Lease> {
-        let bytes = task.splits.iter().map(|split| split.bytes);
+        let footers = (task.openings.iter()).map(|it| it.file.footer.length as usize);
+        let bytes = task.splits.iter().map(|split| split.bytes).chain(footers);
         let bytes = bytes.fold(TASK_OVERHEAD_BYTES, usize::saturating_add);
         let lease = self.resources.read_ahead.try_lease(account, bytes);
-        // But segments are likely to be cached here, or to be asked for by other nodes too.
-        let is_shared = task.segments.is_some() && !account.is_large();
-        lease.filter(|_| is_shared || !account.is_crowded_out())
+        lease.filter(|_| !account.is_large() || !account.is_crowded_out())
     }
 }
 

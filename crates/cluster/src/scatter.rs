@@ -10,8 +10,11 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use datafusion::execution::memory_pool::MemoryReservation;
 use futures::future::try_join_all;
-use stratum_model::Entry;
-use stratum_scan::{Cluster, Morsel, Result, Scan, Scatter, SegmentSums, SegmentTask, WindowFile};
+use stratum_model::{Entry, ObjectName, Threshold};
+use stratum_scan::{
+    Cluster, Declined, GroupRows, Morsel, Opening, Result, Scan, Scatter, SegmentSums, SegmentTask,
+    WindowFile,
+};
 use tokio::{
     sync::{OnceCell, mpsc},
     task::JoinSet,
@@ -29,7 +32,7 @@ use crate::{
 
 /// Enough that a core has work while the other tasks wait for the bucket, and so few that nodes
 /// finish together.
-const TASKS_PER_CORE: usize = 8;
+const TASKS_PER_CORE: Threshold = Threshold::new(8);
 const TASKS_PER_NODE_MAX: usize = 48;
 /// Pruning waits while this many morsels are queued.
 const QUEUED_MORSELS_MAX: usize = 16_384;
@@ -50,9 +53,7 @@ struct Shared {
 
 struct ScatterGather {
     shared: Arc<Shared>,
-    /// Of the morsels offered so far.
-    weight: usize,
-    /// `None` while the scan is small, or has nobody to help it.
+    /// `None` until it is offered a morsel.
     dispatch: Option<Dispatch>,
 }
 
@@ -96,7 +97,6 @@ impl Cluster for QueryPeers {
         });
         Box::new(ScatterGather {
             shared,
-            weight: 0,
             dispatch: None,
         })
     }
@@ -114,39 +114,61 @@ impl Cluster for QueryPeers {
         self.sum_segments(scan, task).await
     }
 
+    fn shares(&self, weight: u64) -> bool {
+        weight > self.above_bytes as u64 && self.has_helpers()
+    }
+
     fn shares_everything(&self) -> bool {
-        self.above_bytes == 0 && self.helpers().is_some()
+        self.shares(1)
+    }
+
+    fn home_of(&self, file: &ObjectName) -> Option<Arc<str>> {
+        self.living_home_of(file)
+    }
+
+    async fn open_at(
+        &self,
+        home: &str,
+        scan: &Scan,
+        openings: Vec<Opening>,
+    ) -> Result<Vec<Vec<GroupRows>>, Declined> {
+        let task = Task {
+            query_bytes: scan.query.reads.appetite(),
+            openings,
+            ..Task::empty(&scan.query, scan.request.encode().into())
+        };
+        match self.ask(home, &task, scan, self.timeout).await {
+            Ok(done) => Ok(done.opened.into_iter().map(|it| it.0).collect()),
+            Err(TaskFailure::Refused(Refusal::Busy) | TaskFailure::NoRoom) => Err(Declined::Busy),
+            Err(_) => Err(Declined::Failed),
+        }
     }
 }
 
 #[async_trait]
 impl Scatter for ScatterGather {
-    async fn offer(&mut self, morsel: Morsel) -> Result<Option<Morsel>> {
-        let weight = morsel.weight();
-        self.weight += weight;
+    fn offer(&mut self, morsels: Vec<(Option<Arc<str>>, Morsel)>) {
         let Shared { scan, peers, .. } = &*self.shared;
-        if self.dispatch.is_none() && self.weight > peers.above_bytes {
-            self.dispatch = peers
-                .helpers()
-                .map(|homes| Dispatch::new(homes, scan.query.resources.cores));
-            // It may never get the processor, and should then have fetched little in vain.
-            if let Some(dispatch) = &mut self.dispatch
-                && scan.query.account.is_large()
-            {
-                dispatch.schedule.start_slowly(scan.query.resources.cores);
+        let dispatch = (self.dispatch).get_or_insert_with(|| Dispatch::new(peers.homes(), scan));
+        for (home, morsel) in morsels {
+            let (node, weight) = (
+                home.and_then(|it| dispatch.homes.find(&it)),
+                morsel.weight(),
+            );
+            dispatch.schedule.push(node.unwrap_or(HERE), morsel, weight);
+        }
+        self.dispatch();
+    }
+
+    async fn make_room(&mut self) -> Result<()> {
+        if let Some(dispatch) = &mut self.dispatch {
+            while let Some(result) = dispatch.in_flight.try_join_next() {
+                dispatch.land(&self.shared, result??);
             }
         }
-        let Some(dispatch) = &mut self.dispatch else {
-            return Ok(Some(morsel));
-        };
-        dispatch.schedule.push(morsel.block(), morsel, weight);
-        while let Some(result) = dispatch.in_flight.try_join_next() {
-            dispatch.land(&self.shared, result??);
-        }
-        self.dispatch(true);
+        self.dispatch();
         self.work_until(|dispatch| dispatch.schedule.queued() < QUEUED_MORSELS_MAX)
-            .await?;
-        Ok(None)
+            .await
     }
 
     async fn finish(&mut self) -> Result<()> {
@@ -162,7 +184,7 @@ impl ScatterGather {
             .as_ref()
             .is_some_and(|dispatch| !is_enough(dispatch))
         {
-            self.dispatch(false);
+            self.dispatch();
             let Some(dispatch) = &mut self.dispatch else {
                 break;
             };
@@ -174,7 +196,7 @@ impl ScatterGather {
         Ok(())
     }
 
-    fn dispatch(&mut self, may_grow: bool) {
+    fn dispatch(&mut self) {
         let (Some(dispatch), Shared { scan, peers, .. }) = (&mut self.dispatch, &*self.shared)
         else {
             return;
@@ -185,7 +207,7 @@ impl ScatterGather {
                 || dispatch.busy_until[node] <= now
                     && !peers.is_resting(dispatch.homes.address(node))
         };
-        while let Some((node, morsels)) = dispatch.schedule.next(may_grow, is_open) {
+        while let Some((node, morsels)) = dispatch.schedule.next(is_open) {
             let shared = self.shared.clone();
             let (sent, (last_sent, peer_state)) = (Instant::now(), &mut dispatch.peer_states[node]);
             scan.counters
@@ -226,12 +248,16 @@ impl ScatterGather {
 }
 
 impl Dispatch {
-    fn new(homes: Homes, cores: usize) -> Self {
+    fn new(homes: Homes, Scan { query, .. }: &Scan) -> Self {
+        let cores = query.resources.cores;
+        let window = (TASKS_PER_CORE.get() * cores).min(TASKS_PER_NODE_MAX);
+        let mut schedule = Schedule::new(homes.count(), window);
+        // It may never get the processor, and should then have fetched little in vain.
+        if query.account.is_large() {
+            schedule.start_slowly(cores);
+        }
         Self {
-            schedule: Schedule::new(
-                homes.clone(),
-                (TASKS_PER_CORE * cores).min(TASKS_PER_NODE_MAX),
-            ),
+            schedule,
             peer_states: (0..homes.count()).map(|_| Default::default()).collect(),
             busy_until: vec![Instant::now(); homes.count()],
             in_flight: JoinSet::new(),

@@ -1,22 +1,21 @@
 //! Which node gets which morsels, and when. It does no I/O.
 //!
-//! Each morsel has a home, by rendezvous hashing, so whichever node is asked, the same one reads it
-//! and has it cached. A node is given only a few tasks at a time. One that has finished its own
-//! takes from the longest queue, so a slow or absent node holds up no more than it was given.
+//! Each morsel is queued for its file's home, which has the footer. A node is given only a few tasks at a
+//! time. One that has finished its own takes from the longest queue, so a slow or absent node, or the home of
+//! a huge file, holds up no more than it was given.
 
-use std::{collections::VecDeque, hash::Hash};
+use std::collections::VecDeque;
 
-use xxhash_rust::xxh3::Xxh3;
+use stratum_model::Threshold;
 
-use crate::{HERE, Homes};
+use crate::HERE;
 
 /// Tens of milliseconds of work, beside which a call costs little. A task ends with the morsel that
 /// reaches this.
-const TASK_WEIGHT: usize = 2 << 20;
+const TASK_WEIGHT: Threshold = Threshold::new(2 << 20);
 const TASK_MORSELS_MAX: usize = 64;
 
 pub(crate) struct Schedule<T> {
-    homes: Homes,
     nodes: Vec<Node<T>>,
     window_max: usize,
 }
@@ -30,15 +29,14 @@ struct Node<T> {
 }
 
 impl<T> Schedule<T> {
-    pub fn new(homes: Homes, window: usize) -> Self {
+    pub fn new(nodes: usize, window: usize) -> Self {
         let node = |_| Node {
             queue: VecDeque::new(),
             in_flight: 0,
             window,
         };
         Self {
-            nodes: (0..homes.count()).map(node).collect(),
-            homes,
+            nodes: (0..nodes).map(node).collect(),
             window_max: window,
         }
     }
@@ -49,10 +47,7 @@ impl<T> Schedule<T> {
         nodes.for_each(|node| node.window = node.window.min(window));
     }
 
-    pub fn push(&mut self, key: impl Hash, morsel: T, weight: usize) {
-        let mut hasher = Xxh3::new();
-        key.hash(&mut hasher);
-        let home = self.homes.first(hasher.digest());
+    pub fn push(&mut self, home: usize, morsel: T, weight: usize) {
         self.nodes[home].queue.push_back((morsel, weight));
     }
 
@@ -64,41 +59,22 @@ impl<T> Schedule<T> {
         self.nodes[node].in_flight
     }
 
-    /// The next task to send, and to whom. While more morsels may come, only full ones go, and only
-    /// home.
-    pub fn next(
-        &mut self,
-        may_grow: bool,
-        is_open: impl Fn(usize) -> bool,
-    ) -> Option<(usize, Vec<(T, usize)>)> {
+    /// The next task to send, and to whom.
+    pub fn next(&mut self, is_open: impl Fn(usize) -> bool) -> Option<(usize, Vec<(T, usize)>)> {
         let nodes = &self.nodes;
         let with_room = || {
             (0..nodes.len())
                 .filter(|&node| nodes[node].in_flight < nodes[node].window && is_open(node))
         };
-        let has_task = |node: &usize| match task_length(nodes[*node].queue.iter()) {
-            Some(_) => true,
-            None => !may_grow && !nodes[*node].queue.is_empty(),
-        };
-        let (node, task) = if let Some(node) = with_room().find(has_task) {
+        let (node, task) = if let Some(node) = with_room().find(|&it| !nodes[it].queue.is_empty()) {
             let queue = &mut self.nodes[node].queue;
-            (
-                node,
-                queue
-                    .drain(..task_length(queue.iter()).unwrap_or(queue.len()))
-                    .collect(),
-            )
+            (node, queue.drain(..task_length(queue.iter())).collect())
         } else {
-            let node = with_room()
-                .min_by_key(|&node| nodes[node].in_flight)
-                .filter(|_| !may_grow)?;
-            let longest = self
-                .nodes
-                .iter_mut()
-                .map(|node| &mut node.queue)
-                .max_by_key(|queue| queue.len());
+            let node = with_room().min_by_key(|&node| nodes[node].in_flight)?;
+            let queues = self.nodes.iter_mut().map(|node| &mut node.queue);
+            let longest = queues.max_by_key(|queue| queue.len());
             let queue = longest.filter(|queue| !queue.is_empty())?;
-            let length = task_length(queue.iter().rev()).unwrap_or(queue.len());
+            let length = task_length(queue.iter().rev());
             (node, queue.drain(queue.len() - length..).collect())
         };
         self.nodes[node].in_flight += 1;
@@ -130,68 +106,44 @@ impl<T> Schedule<T> {
     }
 }
 
-/// How many of these morsels fill a task. `None` if all of them do not.
-fn task_length<'a, T: 'a>(morsels: impl Iterator<Item = &'a (T, usize)>) -> Option<usize> {
+/// How many of these morsels make a task.
+fn task_length<'a, T: 'a>(morsels: impl Iterator<Item = &'a (T, usize)>) -> usize {
     let mut total = 0;
-    morsels.zip(1..).find_map(|((_, weight), count)| {
+    let fits = |(_, weight): &&(T, usize)| {
+        let has_room = total < TASK_WEIGHT.get();
         total += weight;
-        (total >= TASK_WEIGHT || count == TASK_MORSELS_MAX).then_some(count)
-    })
+        has_room
+    };
+    morsels.take(TASK_MORSELS_MAX).take_while(fits).count()
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-
     use super::*;
 
-    fn schedule(addresses: &[&str], window: usize, morsels: u32, weight: usize) -> Schedule<u32> {
-        let mut schedule = Schedule::new(Homes::new(addresses[0], &addresses[1..]), window);
-        (0..morsels).for_each(|morsel| schedule.push(morsel, morsel, weight));
-        schedule
-    }
-
-    fn homes<'a>(addresses: &[&'a str]) -> BTreeMap<u32, &'a str> {
-        let mut schedule = schedule(addresses, 1000, 1000, TASK_WEIGHT);
-        std::iter::from_fn(|| schedule.next(true, |_| true))
-            .map(|(node, morsels)| (morsels[0].0, addresses[node]))
-            .collect()
+    /// The node and the length of each task that can be sent at once, if node 1 of three is the home of all.
+    fn tasks(morsels: u32, weight: usize) -> Vec<(usize, usize)> {
+        let mut schedule = Schedule::new(3, 2);
+        (0..morsels).for_each(|morsel| schedule.push(1, morsel, weight));
+        let sent = std::iter::from_fn(|| schedule.next(|_| true));
+        sent.map(|(node, task)| (node, task.len())).collect()
     }
 
     #[test]
-    fn a_morsel_has_one_home_whoever_is_asked_and_moves_only_to_a_newcomer() {
-        let before = homes(&["a", "b", "c"]);
-        assert_eq!(before, homes(&["c", "a", "b"]));
-        let after = homes(&["a", "b", "c", "d"]);
-        let moved: Vec<_> = after
-            .iter()
-            .filter(|(morsel, home)| before[morsel] != **home)
-            .map(|(_, home)| *home)
-            .collect();
-        assert!((200..300).contains(&moved.len()) && moved.iter().all(|home| *home == "d"));
-    }
-
-    #[test]
-    fn small_morsels_wait_to_share_a_task() {
-        let mut schedule = schedule(&["a"], 8, 6, TASK_WEIGHT / 4);
-        let mut next = |may_grow| {
-            schedule
-                .next(may_grow, |_| true)
-                .map(|(_, morsels)| morsels.len())
-        };
-        assert_eq!(
-            [next(true), next(true), next(false), next(false)],
-            [Some(4), None, Some(2), None]
-        );
+    fn small_morsels_share_a_task_and_leave_their_home_only_if_it_is_full() {
+        assert_eq!(tasks(6, TASK_WEIGHT.get() / 4), [(1, 4), (1, 2)]);
+        assert_eq!(tasks(70, 1), [(1, 64), (1, 6)]);
+        let of_huge_file = [1, 1, 0, 2, 0, 2].map(|node| (node, 1));
+        assert_eq!(tasks(100, TASK_WEIGHT.get()), of_huge_file);
     }
 
     #[test]
     fn the_others_take_over_from_one_that_hangs_one_that_fails_and_one_that_rests() {
-        let mut schedule = schedule(&["here", "hangs", "fails", "rests"], 2, 100, TASK_WEIGHT);
+        let mut schedule = Schedule::new(4, 2);
+        (0..100).for_each(|morsel| schedule.push(morsel as usize % 4, morsel, TASK_WEIGHT.get()));
         let mut read = [const { Vec::new() }; 4];
         while schedule.queued() > 0 {
-            let sent: Vec<_> =
-                std::iter::from_fn(|| schedule.next(false, |node| node != 3)).collect();
+            let sent: Vec<_> = std::iter::from_fn(|| schedule.next(|node| node != 3)).collect();
             for (node, task) in sent {
                 if node == 2 {
                     schedule.give_back(node, task);

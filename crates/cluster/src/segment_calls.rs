@@ -6,13 +6,8 @@
 use std::sync::Arc;
 
 use stratum_scan::{Scan, SegmentSums, SegmentTask};
-use tokio::time::timeout;
 
-use crate::{
-    HERE, QueryPeers,
-    peers::TaskFailure,
-    wire::{Done, Task},
-};
+use crate::{HERE, QueryPeers, wire::Task};
 
 /// A small query learns much sooner that a home is lost. A large one's calls are not probed.
 const TIMEOUTS_WAITED: u32 = 4;
@@ -31,15 +26,7 @@ impl QueryPeers {
             segments: Some(segments),
             ..Task::empty(query, scan.request.encode().into())
         };
-        let memory = query.reserve("reply");
-        let call = self.call(peer, &task, query, &memory);
-        let reply = timeout(self.timeout.saturating_mul(TIMEOUTS_WAITED), call).await;
-        let reply = reply.unwrap_or(Err(TaskFailure::Overdue));
-        let outcome = reply.and_then(|it| it.outcome.map_err(TaskFailure::Refused));
-        let name = outcome.as_ref().map_or_else(TaskFailure::name, |_| "done");
-        metrics::counter!("stratum_query_tasks_total", "outcome" => name).increment(1);
-        let Done { counters, sums, .. } = outcome.ok()?;
-        scan.counters.add(&counters);
-        sums
+        let patience = self.timeout.saturating_mul(TIMEOUTS_WAITED);
+        self.ask(peer, &task, scan, patience).await.ok()?.sums
     }
 }

@@ -11,7 +11,8 @@ use bytes::Bytes;
 use stratum_catalog::Revision;
 use stratum_model::{ObjectName, Tenant, Version};
 use stratum_scan::{
-    Account, Execution, FoundRow, QueryError, Result, SegmentSums, SegmentTask, Split, WindowFile,
+    Account, Execution, FoundRow, GroupRows, Opening, QueryError, Result, SegmentSums, SegmentTask,
+    Split, WindowFile,
 };
 use stratum_store::Spent;
 use stratum_wire::{message, oneof};
@@ -43,11 +44,13 @@ pub struct Task {
     pub window_files: Vec<WindowFile>,
     /// Or else segments of a summary, which it is to add up.
     pub segments: Option<Arc<SegmentTask>>,
+    /// Or else files, which it is to open.
+    pub openings: Vec<Opening>,
     /// Or else the snapshot in which it is to run the whole request.
     pub snapshot: Option<PeerSnapshot>,
 }
 // Number 21 is retired.
-message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_left, 6 splits, 7 query_cpu, 20 query_age, 71 is_large, 8 window_files, 30 segments, 70 snapshot });
+message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_left, 6 splits, 7 query_cpu, 20 query_age, 71 is_large, 8 window_files, 30 segments, 40 openings, 70 snapshot });
 
 /// See [`stratum_catalog::Catalog::snapshot_of_peer`].
 #[derive(Clone, Copy)]
@@ -73,6 +76,7 @@ impl Task {
             splits: Vec::new(),
             window_files: Vec::new(),
             segments: None,
+            openings: Vec::new(),
             snapshot: None,
         }
     }
@@ -119,10 +123,12 @@ pub struct Done {
     pub found: Vec<FoundRow>,
     pub left: Vec<usize>,
     pub sums: Option<SegmentSums>,
+    /// For each opening, the row groups that may match.
+    pub opened: Vec<(Vec<GroupRows>,)>,
     /// Its one yield is that of the whole request. Otherwise the node keeps no results of it.
     pub is_whole: bool,
 }
-message!(Done { 1 yields, 2 scores, 3 files_read, 4 counters, 5 found, 6 left, 30 sums, 70 is_whole });
+message!(Done { 1 yields, 2 scores, 3 files_read, 4 counters, 5 found, 6 left, 30 sums, 40 opened, 70 is_whole });
 
 /// Why a peer did not read a task.
 #[derive(Debug)]

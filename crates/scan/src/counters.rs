@@ -54,6 +54,7 @@ counters! {
     files_in_window,
     match_lists_from_cache,
     files_opened,
+    files_opened_on_peers,
     row_groups_skipped_by_footer,
     row_groups_skipped_by_bloom,
     row_groups_from_cache,

@@ -11,7 +11,6 @@ use futures::{
     future::Either,
     stream::{self, BoxStream},
 };
-use stratum_format::Column;
 use stratum_model::Entry;
 use tokio::{
     sync::{Semaphore, mpsc},
@@ -21,6 +20,7 @@ use tokio::{
 use crate::{
     Morsel, Reducer, Scan, Scatter, Threshold,
     morsel::{MORSEL_GROUPS_MAX, Step},
+    placement::Placement,
     pruner::{Candidate, Pruner},
     small_files::FileBatch,
     top_k::TopK,
@@ -28,15 +28,13 @@ use crate::{
 };
 use crate::{error::Result, producer::produce};
 
-/// Files being opened at once by one scan, and by one that seeks the first rows, in which that is a whole round.
-pub(crate) const OPENS_MAX: usize = 256;
-const WAVE_OPENS_MAX: usize = 512;
 /// What one scan may have fetched and not yet decoded. At 90 MB/s a request, this feeds more cores
 /// than a node has.
 const FETCHED_BYTES_MAX: usize = 128 << 20;
 const MORSELS_MAX: usize = 2048;
 /// Planned and not started. So many are tens of seconds of work, and a few megabytes.
 const PLANNED_MORSELS_MAX: Threshold = Threshold::new(2048);
+const STARTED_AT_ONCE_MAX: usize = 256;
 /// Their bytes are mostly here already, so more would only take memory from scans that wait for the
 /// bucket.
 const FILE_BATCHES_MAX: usize = 24;
@@ -63,7 +61,7 @@ impl Scan {
             let top_k = scan.top.map(|top| Arc::new(TopK::new(top)));
             let mut morsels = Morsels::new(&scan, top_k.clone(), output, results);
             scan.log_start();
-            let mut pruner = Pruner::new(scan.clone());
+            let mut pruner = Pruner::new(scan.clone(), morsels.placement.clone());
             let newest = pruner.take_newest();
             match top_k {
                 Some(top_k) => in_waves(pruner, newest, &top_k, &mut morsels).await?,
@@ -83,7 +81,7 @@ impl Scan {
         let scan = self.clone();
         produce(&self.query, |results| async move {
             let mut morsels = Morsels::new(&scan, top_k.clone(), scan.batcher.clone(), results);
-            let pruner = Pruner::new(scan);
+            let pruner = Pruner::new(scan, morsels.placement.clone());
             if let Some(top_k) = top_k {
                 return last_wave(&pruner, files, &top_k, &mut morsels).await;
             }
@@ -120,29 +118,27 @@ async fn all_at_once<O: Reducer>(
             .try_flatten_stream();
         let unindexed = stream::select(of_left, open_all(pruner, files, true));
         let mut opened = stream::select(unindexed, open_covered(pruner));
-        let mut planned_bytes = 0;
         while let Some(candidates) = opened.try_next().await? {
-            let step = match planner.is_worth_two_reads(&candidates, 0)
-                || planner.tests_traces_first(&candidates, planned_bytes)
-            {
+            let step = match planner.is_worth_two_reads(&candidates, 0) {
                 _ if pruner.scan.listed_files.is_some() => Step::List,
                 true => Step::FilterFirst,
                 false => Step::Whole,
             };
             for morsel in planner.cut(candidates, step) {
-                planned_bytes += morsel.bytes;
                 let _ = planned.send(morsel).await;
             }
         }
         Ok(())
     };
     let start = async {
-        let queue = stream::poll_fn(|context| queue.poll_recv(context)).map(Either::Left);
+        let queue = stream::poll_fn(|context| queue.poll_recv(context));
+        // Those that are planned by now share their calls to a home.
+        let queue = queue.ready_chunks(STARTED_AT_ONCE_MAX).map(Either::Left);
         let mut work = stream::select(queue, stream::iter(file_batches).map(Either::Right));
         let places = Arc::new(Semaphore::new(FILE_BATCHES_MAX));
         while let Some(next) = work.next().await {
             match next {
-                Either::Left(morsel) => morsels.start(morsel).await?,
+                Either::Left(planned) => morsels.start(planned).await?,
                 Either::Right(files) => morsels.start_file_batch(files, pruner, &places).await?,
             }
         }
@@ -157,12 +153,8 @@ pub(crate) fn open_all(
     files: Vec<Arc<Entry>>,
     by_words: bool,
 ) -> impl Stream<Item = Result<Vec<Candidate>>> + Unpin {
-    let open =
-        move |file: Arc<Entry>| async move { pruner.readable_candidates(&file, by_words).await };
-    stream::iter(files)
-        .map(open)
-        .buffer_unordered(pruner.scan.top.map_or(OPENS_MAX, |_| WAVE_OPENS_MAX))
-        .boxed()
+    let list = move |file| Ok(pruner.list(file, by_words));
+    pruner.placement.open(stream::iter(files).map(list))
 }
 
 /// The candidates of each covered file, as soon as the index has led to it.
@@ -171,14 +163,11 @@ fn open_covered(pruner: &Pruner) -> impl Stream<Item = Result<Vec<Candidate>>> +
         let (partitions, indexed) = (indexed.partitions(), Arc::new(indexed));
         stream::iter(partitions).flat_map(move |partition| {
             let indexed = indexed.clone();
-            stream::iter(indexed.files_of(&partition)).map(move |file| {
-                let indexed = indexed.clone();
-                Ok(async move { indexed.readable_candidates(&file, true).await })
-            })
+            stream::iter(indexed.files_of(&partition)).map(move |it| Ok(indexed.list(it, true)))
         })
     };
-    let opens = pruner.each_indexed().map_ok(opens_of).try_flatten();
-    opens.try_buffer_unordered(OPENS_MAX).boxed()
+    let files = pruner.each_indexed().map_ok(opens_of).try_flatten();
+    pruner.placement.open(files)
 }
 
 /// Makes morsels of candidates.
@@ -189,15 +178,14 @@ struct Planner<O> {
 }
 
 impl<O: Reducer> Planner<O> {
-    fn bytes(&self, candidate: &Candidate, step: Step, output: &[Column]) -> usize {
-        let extents = step.extents(&self.scan, candidate, output);
-        extents.iter().map(|extent| extent.length as usize).sum()
+    fn bytes(&self, candidate: &Candidate, step: Step) -> usize {
+        candidate.bytes(&self.scan, step, self.output.columns(candidate))
     }
 
     /// Whether to fetch the output's columns only where the filter has left rows. It is not if they have only
     /// `round_bytes` in all.
     fn is_worth_two_reads(&self, candidates: &[Candidate], round_bytes: usize) -> bool {
-        let (filter, output) = (&self.scan.filter, &self.output);
+        let filter = &self.scan.filter;
         let drops_rows = filter.tests_more()
             || self.top_k.is_some()
             || candidates.iter().any(|it| it.has_other_severities);
@@ -210,12 +198,8 @@ impl<O: Reducer> Planner<O> {
         if is_look_up || !drops_rows {
             return false;
         }
-        let each = candidates.iter();
-        let all = each
-            .clone()
-            .map(|it| self.bytes(it, Step::Whole, output.columns(it)));
-        let (all, to_filter): (usize, _) =
-            (all.sum(), each.map(|it| self.bytes(it, Step::Whole, &[])));
+        let bytes = |step| -> usize { candidates.iter().map(|it| self.bytes(it, step)).sum() };
+        let all = bytes(Step::Whole);
         // No more of them are read again than rows are wanted, and the first rows are seldom spread evenly.
         let again = match &self.top_k {
             Some(top_k) => {
@@ -225,28 +209,20 @@ impl<O: Reducer> Planner<O> {
             None => all,
         };
         FILTER_FIRST_BYTES_MIN.get().max(round_bytes) < all
-            && to_filter.sum::<usize>() + again * 2 / 3 < all
-    }
-
-    /// Of a look-up that has planned so many bytes before these candidates of one file. A service's second lies
-    /// in several files until they are merged, so most of the row groups that the index leads to lack the trace.
-    fn tests_traces_first(&self, candidates: &[Candidate], planned_bytes: usize) -> bool {
-        self.scan.filter.tests_only_traces()
-            && planned_bytes > ROUND_BYTES.get() / 2
-            && candidates.first().is_some_and(|it| it.file.covered)
+            && bytes(Step::Find) + again * 2 / 3 < all
     }
 
     /// Candidates of one file must come together, in its order.
     fn cut(&self, candidates: Vec<Candidate>, step: Step) -> Vec<Morsel> {
         let sized = candidates.into_iter().map(|candidate| {
-            let bytes = self.bytes(&candidate, step, self.output.columns(&candidate));
+            let bytes = self.bytes(&candidate, step);
             (candidate, bytes)
         });
         let (mut candidates, mut morsels) = (sized.peekable(), Vec::new());
         while let Some((first, mut bytes)) = candidates.next() {
             let mut groups = vec![first];
             while let Some((next, size)) = candidates.next_if(|(next, size)| {
-                Arc::ptr_eq(&next.footer, &groups[0].footer)
+                next.file.object == groups[0].file.object
                     && next.group / MORSEL_GROUPS_MAX == groups[0].group / MORSEL_GROUPS_MAX
                     && (self.scan.top.is_some() || next.is_cut() == groups[0].is_cut())
                     && bytes + size <= MORSEL_BYTES_MAX.get()
@@ -271,6 +247,8 @@ pub(crate) struct Morsels<O: Reducer> {
     started_bytes: usize,
     /// Each gives back its part of `fetched_bytes`.
     tasks: JoinSet<Result<usize>>,
+    placement: Arc<Placement>,
+    /// `None` if no other node could make what it yields.
     scatter: Option<Box<dyn Scatter>>,
 }
 
@@ -281,8 +259,11 @@ impl<O: Reducer> Morsels<O> {
         output: Arc<O>,
         results: mpsc::Sender<O::Item>,
     ) -> Self {
+        let batches = O::batches(&results).filter(|_| output.can_share(scan));
+        let cluster = scan.query.resources.cluster.clone();
         Self {
-            scatter: output.scatter(scan, &results),
+            placement: Placement::new(scan.clone(), batches.is_some()),
+            scatter: batches.map(|it| cluster.scatter(scan.clone(), it.clone())),
             planner: Arc::new(Planner {
                 scan: scan.clone(),
                 top_k,
@@ -320,7 +301,7 @@ impl<O: Reducer> Morsels<O> {
     }
 
     async fn start_all(&mut self, mut candidates: Vec<Candidate>, step: Step) -> Result<()> {
-        candidates.sort_by_key(|it| (Arc::as_ptr(&it.footer) as usize, it.group));
+        candidates.sort_by_key(|it| (it.file.object.unique, it.group));
         let groups = candidates.len();
         let mut morsels = self.planner.cut(candidates, step);
         if groups > 0 {
@@ -332,20 +313,34 @@ impl<O: Reducer> Morsels<O> {
         }
         // The best rows first, so that they rule out the others.
         morsels.sort_by_cached_key(|morsel| std::cmp::Reverse(morsel.promise()));
-        for morsel in morsels {
-            self.start(morsel).await?;
-        }
-        Ok(())
+        self.start(morsels).await
     }
 
-    async fn start(&mut self, morsel: Morsel) -> Result<()> {
+    async fn start(&mut self, mut morsels: Vec<Morsel>) -> Result<()> {
+        let mut elsewhere = Vec::new();
+        if self.scatter.is_some() {
+            let (is_shared, output) = (self.placement.is_shared(), &self.planner.output);
+            let goes = |it: &mut Morsel| match it.is_opened_here() {
+                true => is_shared && !it.has_head_start() && !output.has_cached(it),
+                false => true,
+            };
+            let with_home = |it: Morsel| (self.placement.home_of(&it.candidates[0].file), it);
+            elsewhere.extend(morsels.extract_if(.., goes).map(with_home));
+        }
+        if let Some(scatter) = self.scatter.as_mut().filter(|_| !elsewhere.is_empty()) {
+            scatter.offer(elsewhere);
+        }
+        for morsel in morsels {
+            self.start_here(morsel).await?;
+        }
+        match &mut self.scatter {
+            Some(scatter) => scatter.make_room().await,
+            None => Ok(()),
+        }
+    }
+
+    async fn start_here(&mut self, morsel: Morsel) -> Result<()> {
         let output = self.planner.output.clone();
-        let may_leave = !output.has_cached(&morsel);
-        let morsel = match &mut self.scatter {
-            Some(scatter) if may_leave => scatter.offer(morsel).await?,
-            _ => Some(morsel),
-        };
-        let Some(morsel) = morsel else { return Ok(()) };
         let (account, bytes, results) =
             (morsel.account.clone(), morsel.bytes, self.results.clone());
         let lease = self.make_room(bytes).await?;

@@ -245,10 +245,6 @@ impl Filter {
         self.tests_traces() || !self.other_tests.is_empty()
     }
 
-    pub(crate) fn tests_only_traces(&self) -> bool {
-        !self.trace_tests.is_empty() && self.other_tests.is_empty()
-    }
-
     fn tests_traces(&self) -> bool {
         !self.trace_tests.is_empty() || self.trace_bloom.is_some()
     }

@@ -88,7 +88,7 @@ impl FooterCache {
     }
 
     pub fn bytes(&self) -> usize {
-        self.id_filters.usage() + self.others.usage()
+        self.id_filters.usage() + self.others.usage() + self.kept.bytes()
     }
 
     pub fn empty(&self) {

@@ -3,10 +3,10 @@
 //! 1. The request is checked and compiled (`scan`, `filter`, `evaluate`). What rollups can answer
 //!    is taken from them (`aggregate`), and the steps below read the rest.
 //! 2. The id index says in which services and seconds the predicate's ids occur (`look_up`).
-//! 3. Files are ruled out by their catalog entries, and rows by their files' footers and bloom
-//!    filters (`pruner`). The newest files are answered from memory, by their homes (`window`).
-//! 4. What is left is fetched in morsels of neighbouring row groups, many at once (`driver`). If
-//!    that is much, they are offered to a [`Cluster`] (`splits`). Tiny files are read many to a
+//! 3. Files are ruled out by their catalog entries (`pruner`), and rows by their files' footers and bloom
+//!    filters (`opening`). The newest files are answered from memory, by their homes (`window`).
+//! 4. What is left is fetched in morsels of neighbouring row groups, many at once (`driver`). Unless the
+//!    files are small, their homes open and read them (`placement`, `splits`). Tiny files are read many to a
 //!    morsel (`small_files`). The newest or the slowest few rows are sought in `waves`, with the help
 //!    of summaries.
 //! 5. Each row group is filtered column by column before anything wide is decoded (`morsel`), and
@@ -21,6 +21,7 @@
 mod aggregate;
 mod batch_size;
 mod buckets;
+mod candidate;
 mod counters;
 mod cpu_scheduler;
 mod driver;
@@ -39,7 +40,9 @@ mod look_up;
 mod members;
 mod memory_pool;
 mod morsel;
+mod opening;
 mod page;
+mod placement;
 mod producer;
 mod projection;
 mod pruner;
@@ -69,6 +72,7 @@ pub use self::{
         state_schema, sum_function, thinned,
     },
     batch_size::{bytes_of, slices, unshared},
+    candidate::GroupRows,
     counters::Counters,
     cpu_scheduler::{Account, CpuPermit, CpuScheduler},
     error::{QueryError, Result, SUM_OVERFLOW},
@@ -83,13 +87,14 @@ pub use self::{
     look_up::open_trace_filters,
     memory_pool::{QueryMemory, SPILL_BYTES_MAX},
     morsel::{Morsel, Step},
+    opening::Opening,
     page::{Pick, equal_rows_at_end, first_with_ties, pick_rows, row_digest},
     projection::compacted,
     read_ahead::{Lease, ReadAhead},
     repairs::Repairs,
     scan::Scan,
     spills::checked_spills,
-    splits::{Cluster, GroupRows, Scatter, Split, SplitsRead},
+    splits::{Cluster, Declined, Scatter, Split, SplitsRead},
     trace_bloom::TraceBloom,
     window::{FoundRow, Window, WindowFile, WindowRead},
 };

@@ -13,7 +13,7 @@ use arrow::{
 };
 use futures::future::try_join_all;
 use itertools::Itertools;
-use stratum_format::{Column, Fixed, GroupReader};
+use stratum_format::{Column, Fixed, Footer, GroupReader};
 use stratum_model::Extent;
 use stratum_plan::Lane;
 use stratum_store::Reads;
@@ -59,42 +59,6 @@ pub enum Step {
 }
 stratum_wire::enumeration!(Step { 0 Whole, 1 FilterFirst, 2 Find, 3 Reread, 4 List });
 
-impl Step {
-    /// Those of [`Self::extents`] that are fetched before anything is filtered.
-    pub(crate) fn first_extents(
-        self,
-        scan: &Scan,
-        candidate: &Candidate,
-        output: &[Column],
-    ) -> Vec<Extent> {
-        match self {
-            Self::FilterFirst => self.extents(scan, candidate, &[]),
-            _ => self.extents(scan, candidate, output),
-        }
-    }
-
-    /// What must be fetched of a candidate to filter it, and to deliver these columns.
-    pub(crate) fn extents(
-        self,
-        scan: &Scan,
-        candidate: &Candidate,
-        output: &[Column],
-    ) -> Vec<Extent> {
-        let (footer, group) = (&candidate.footer, candidate.group);
-        let scored = scan.top.map(|top| Column::Fixed(top.column()));
-        let output = output.iter().filter(|_| self != Self::Find).chain(&scored);
-        if self == Self::Reread {
-            return footer.extents(group, output);
-        }
-        let time = candidate.is_cut().then_some(&Column::Fixed(Fixed::Time));
-        let severity = candidate
-            .has_other_severities
-            .then(|| Column::Fixed(Fixed::severity(scan.filter.signal)));
-        let tested = scan.filter.columns(footer.has_templates(group));
-        footer.extents(group, output.chain(tested).chain(time).chain(&severity))
-    }
-}
-
 /// A morsel that is being read.
 pub(crate) struct Reading<'a> {
     morsel: &'a Morsel,
@@ -122,6 +86,7 @@ impl Morsel {
         step: Step,
         bytes: usize,
     ) -> Self {
+        assert!(!candidates.is_empty(), "a morsel has rows");
         Self {
             scan: scan.clone(),
             top_k,
@@ -152,11 +117,9 @@ impl Morsel {
     /// Stands for its work: the bytes that it is sure to fetch, and one more for each row, since
     /// some pack to nothing.
     pub fn weight(&self) -> usize {
-        let to_filter = |it| self.step.extents(&self.scan, it, &[]);
+        let to_filter = |it: &Candidate| it.bytes(&self.scan, Step::Find, &[]);
         let bytes = match self.step {
-            Step::FilterFirst => (self.candidates.iter().flat_map(to_filter))
-                .map(|extent| extent.length as usize)
-                .sum(),
+            Step::FilterFirst => self.candidates.iter().map(to_filter).sum(),
             _ => self.bytes,
         };
         bytes + self.row_count() as usize
@@ -181,17 +144,35 @@ impl Morsel {
         }
     }
 
+    pub(crate) fn has_head_start(&self) -> bool {
+        !Arc::ptr_eq(&self.account, &self.scan.query.account)
+    }
+
+    pub(crate) fn is_opened_here(&self) -> bool {
+        self.candidates.iter().all(|it| it.footer().is_some())
+    }
+
+    /// It can be read only after this. What was opened elsewhere is all of one file.
+    pub(crate) async fn open_here(&mut self) -> Result<()> {
+        if !self.is_opened_here() {
+            let footer = self.scan.footer_of(&self.candidates[0].file).await?;
+            (self.candidates.iter_mut()).try_for_each(|it| it.open_here(&footer))?;
+        }
+        Ok(())
+    }
+
     /// Reads it on this node.
     pub(crate) async fn deliver<O: Reducer>(
-        self,
+        mut self,
         output: &O,
         results: &mpsc::Sender<O::Item>,
     ) -> Result<()> {
-        let (query, rows) = (&self.scan.query, self.row_count());
-        let outcome = match self.step {
-            Step::Find => self.find().await.and_then(|it| self.keep_found(&it)),
+        let outcome = match (self.open_here().await, self.step) {
+            (Err(error), _) => Err(error),
+            (_, Step::Find) => self.find().await.and_then(|it| self.keep_found(&it)),
             _ => output.deliver(&self, results).await,
         };
+        let (query, rows) = (&self.scan.query, self.row_count());
         match (&outcome, self.step) {
             // They were counted when they were found.
             (Ok(()), Step::Reread) => {}
@@ -265,15 +246,13 @@ impl Morsel {
             let candidate = candidate.ok_or_else(senseless)?;
             let range = |run: usize| starts[run] as u32..ends[run] as u32;
             let rows: Vec<Range<u32>> = (first..first + same.len()).map(range).collect();
-            let all = candidate.footer.groups()[candidate.group].rows;
-            let bounds = rows.iter().flat_map(|it| [it.start, it.end]);
-            if !bounds.chain([all + 1]).is_sorted_by(|a, b| a < b) {
-                return Err(senseless());
-            }
             let found = Candidate {
                 rows,
                 ..candidate.clone()
             };
+            if !found.has_rows_before(candidate.rows.last().map_or(0, |it| it.end)) {
+                return Err(senseless());
+            }
             top_k.keep(found, bests[first]);
             first += same.len();
         }
@@ -297,10 +276,21 @@ impl Morsel {
         let pending = |(place, it): (usize, &Candidate)| {
             let pending = Pending {
                 place,
-                rows: Selected::new(GroupReader::of_rows(it.footer.clone(), it.group, &it.rows)),
+                rows: Selected::new(GroupReader::of_rows(
+                    footer_of(it).clone(),
+                    it.group,
+                    &it.rows,
+                )),
                 is_filtered: false,
             };
-            (pending, self.step.first_extents(&self.scan, it, output(it)))
+            let first = match self.step {
+                Step::FilterFirst => &[],
+                _ => output(it),
+            };
+            (
+                pending,
+                it.extents(footer_of(it), &self.scan, self.step, first),
+            )
         };
         Reading {
             morsel: self,
@@ -348,7 +338,7 @@ impl Morsel {
         if candidate.has_other_severities {
             filter.test_severities(rows, interrupt)?;
         }
-        let has_templates = candidate.footer.has_templates(candidate.group);
+        let has_templates = footer_of(candidate).has_templates(candidate.group);
         if !filter.test_more(rows, has_templates, interrupt)? {
             return Ok(false);
         }
@@ -360,6 +350,12 @@ impl Morsel {
         self.scan.counters.rows_selected.add(rows.len());
         Ok(true)
     }
+}
+
+fn footer_of(candidate: &Candidate) -> &Arc<Footer> {
+    candidate
+        .footer()
+        .expect("a morsel is opened before it is read")
 }
 
 impl Reading<'_> {
@@ -388,7 +384,7 @@ impl Reading<'_> {
             self.permit = None;
             let (morsel, mut waiting) = (self.morsel, std::mem::take(&mut self.waiting));
             waiting.sort_by_key(|(pending, _)| pending.place);
-            let footer = |it: &(Pending, _)| Arc::as_ptr(&morsel.candidates[it.0.place].footer);
+            let footer = |it: &(Pending, _)| Arc::as_ptr(footer_of(&morsel.candidates[it.0.place]));
             let files = waiting.chunk_by_mut(|a, b| footer(a) == footer(b));
             try_join_all(files.map(|groups| morsel.supply(groups)).collect_vec()).await?;
             self.ready = waiting.into_iter().map(|(pending, _)| pending).collect();

@@ -8,8 +8,7 @@ use stratum_model::{Entry, Signal, StoredSpan};
 use tokio::sync::mpsc;
 
 use crate::{
-    Morsel, Result, Scan, Scatter, Step, aggregate::Aggregation, projection::Projection,
-    pruner::Candidate,
+    Morsel, Result, Scan, Step, aggregate::Aggregation, projection::Projection, pruner::Candidate,
 };
 
 /// Turns each morsel into the items of a scan's stream.
@@ -36,9 +35,9 @@ pub(crate) trait Reducer: Send + Sync + 'static {
         None
     }
 
-    /// Who may take morsels off this node. Only Arrow batches can come back from another.
-    fn scatter(&self, _: &Scan, _: &mpsc::Sender<Self::Item>) -> Option<Box<dyn Scatter>> {
-        None
+    /// Whether it gains by having other nodes read. Only Arrow batches can come back from them.
+    fn can_share(&self, _: &Scan) -> bool {
+        false
     }
 }
 
@@ -82,19 +81,9 @@ impl Reducer for Batcher {
         Some(results)
     }
 
-    fn scatter(
-        &self,
-        scan: &Scan,
-        results: &mpsc::Sender<RecordBatch>,
-    ) -> Option<Box<dyn Scatter>> {
-        // Finding an id is a matter of round trips, to which a peer would only add. A join may have
-        // thousands.
-        let is_look_up = scan.filter.names_ids() && scan.filter.trace_bloom.is_none();
-        // Rows that all pass cost as much to receive as to decode.
-        let is_reduced =
-            matches!(self, Self::Groups(_)) || scan.filter.tests_more() || scan.top.is_some();
-        let cluster = (is_reduced && !is_look_up).then(|| scan.query.resources.cluster.clone())?;
-        Some(cluster.scatter(scan.clone(), results.clone()))
+    /// Rows that all pass cost as much to receive as to decode.
+    fn can_share(&self, scan: &Scan) -> bool {
+        matches!(self, Self::Groups(_)) || scan.filter.tests_more() || scan.top.is_some()
     }
 }
 

@@ -64,7 +64,7 @@ impl FileBatch {
         let opened = try_join_all(
             self.0
                 .iter()
-                .map(|file| pruner.readable_candidates(file, true)),
+                .map(|file| pruner.placement.open_here(pruner.list(file.clone(), true))),
         )
         .await?;
         // A partial answer goes without a morsel that fails, and must not lose a whole file batch

@@ -2,23 +2,18 @@
 //!
 //! A scan offers its morsels to a [`Scatter`], and knows nothing of who reads them or how.
 
-use std::{hash::Hash, ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
-use futures::{
-    future::{OptionFuture, try_join_all},
-    stream::BoxStream,
-};
-use stratum_format::Footer;
-use stratum_model::{Entry, Extent, TimeRange};
+use futures::{future::try_join_all, stream::BoxStream};
+use stratum_model::{Entry, ObjectName};
 use tokio::sync::mpsc;
 
 use crate::{
-    Morsel, Reducer, Resources, Scan, SegmentSums, SegmentTask, Step, footer_cache::read_data,
-    morsel::MORSEL_GROUPS_MAX, pruner::Candidate, top_k::TopK,
+    GroupRows, Morsel, Opening, QueryError, Reducer, Result, Scan, SegmentSums, SegmentTask, Step,
+    WindowFile, WindowRead, candidate::Sizes, top_k::TopK,
 };
-use crate::{QueryError, Result, WindowFile, WindowRead, reducer::Batcher};
 
 /// The other query nodes, as a scan sees them.
 #[async_trait]
@@ -29,6 +24,20 @@ pub trait Cluster: Send + Sync {
 
     /// Has the home of a summary's segments [add them up](Scan::sum_segments). `None` if this node is to.
     async fn sum_at_home(&self, scan: &Scan, task: Arc<SegmentTask>) -> Option<SegmentSums>;
+
+    /// Whether a scan of files with so many bytes and rows is to be shared.
+    fn shares(&self, weight: u64) -> bool;
+
+    /// The address of the first of a file's homes that is not known to be lost. `None` if that is this node.
+    fn home_of(&self, file: &ObjectName) -> Option<Arc<str>>;
+
+    /// Has that `home` [open](Scan::open_for_peer) these files.
+    async fn open_at(
+        &self,
+        home: &str,
+        scan: &Scan,
+        openings: Vec<Opening>,
+    ) -> Result<Vec<Vec<GroupRows>>, Declined>;
 
     /// Whether even the smallest scan is to be shared.
     fn shares_everything(&self) -> bool;
@@ -45,11 +54,21 @@ pub trait Cluster: Send + Sync {
     ) -> BoxStream<'static, (Vec<usize>, WindowRead)>;
 }
 
+/// Why a home did not open some files.
+pub enum Declined {
+    /// It may have room for the next.
+    Busy,
+    Failed,
+}
+
 /// Takes morsels off a scan's hands, and sees each delivered exactly once. Dropping it stops them.
 #[async_trait]
 pub trait Scatter: Send {
-    /// Gives the morsel back if it is better read here and now.
-    async fn offer(&mut self, morsel: Morsel) -> Result<Option<Morsel>>;
+    /// Takes each with the address of its home, which is `None` for this node, and starts what it can.
+    fn offer(&mut self, morsels: Vec<(Option<Arc<str>>, Morsel)>);
+
+    /// Starts more, and ends when few enough are left waiting.
+    async fn make_room(&mut self) -> Result<()>;
 
     /// Ends when every morsel taken so far is delivered.
     async fn finish(&mut self) -> Result<()>;
@@ -64,20 +83,9 @@ pub struct Split {
     pub bytes: usize,
     /// If only the first rows are wanted, the score that they must reach.
     pub bar: Option<i64>,
-    /// What it fetches first, so that a peer need not wait for the footer to begin. A large query sends none.
-    pub extents: Vec<Extent>,
 }
-stratum_wire::message!(Split { 1 file, 2 groups, 4 bytes, 5 step, 6 bar, 7 extents });
-
-/// The rows of one row group that may match.
-pub struct GroupRows {
-    pub group: usize,
-    pub rows: Vec<Range<u32>>,
-    pub times: TimeRange,
-    pub windows: Vec<TimeRange>,
-    pub has_other_severities: bool,
-}
-stratum_wire::message!(GroupRows { 1 group, 2 rows, 3 times, 4 windows, 5 has_other_severities });
+// Number 7 was the extents that it fetched first.
+stratum_wire::message!(Split { 1 file, 2 groups, 4 bytes, 5 step, 6 bar });
 
 /// What a peer made of some splits.
 pub struct SplitsRead {
@@ -104,10 +112,6 @@ impl Morsel {
         if let Some(top_k) = &self.top_k {
             top_k.offer(scores.iter().copied());
         }
-        if let Batcher::Groups(aggregation) = &*self.scan.batcher {
-            // Here as well, so that a refresh asks nobody.
-            aggregation.cache(&self, &batches)?;
-        }
         for batch in batches {
             match self.step {
                 Step::Find => self.keep_found(&batch)?,
@@ -125,55 +129,24 @@ impl Morsel {
         self.bytes
     }
 
-    /// The same for any query's morsel of these row groups.
-    pub fn block(&self) -> impl Hash + use<> {
-        (
-            self.candidates[0].file.object.unique,
-            self.candidates[0].group / MORSEL_GROUPS_MAX,
-        )
-    }
-
     /// That of its first row group.
-    pub fn file(&self) -> &stratum_model::ObjectName {
+    pub fn file(&self) -> &ObjectName {
         &self.candidates[0].file.object
     }
 
     /// What a peer needs to read it.
     pub fn to_split(&self) -> Split {
-        // Every field is named, so that a new one cannot be left behind.
-        let rows = |Candidate {
-                        file: _,
-                        footer: _,
-                        group,
-                        rows,
-                        times,
-                        windows,
-                        has_other_severities,
-                        longest: _,
-                    }: &_| GroupRows {
-            group: *group,
-            rows: rows.clone(),
-            times: *times,
-            windows: windows.clone(),
-            has_other_severities: *has_other_severities,
-        };
+        let groups = self
+            .candidates
+            .iter()
+            .map(|it| it.describe(Sizes::default()));
         Split {
             file: self.candidates[0].file.clone(),
-            groups: self.candidates.iter().map(rows).collect(),
+            groups: groups.collect(),
             step: self.step,
             bytes: self.bytes,
             bar: self.top_k.as_ref().map(|top_k| top_k.bar()),
-            extents: self.extents_to_send(),
         }
-    }
-
-    fn extents_to_send(&self) -> Vec<Extent> {
-        let Self { scan, step, .. } = self;
-        if scan.query.account.is_large() {
-            return Vec::new();
-        }
-        let first = |it| step.first_extents(scan, it, scan.batcher.columns(it));
-        self.candidates.iter().flat_map(first).collect()
     }
 }
 
@@ -214,15 +187,6 @@ impl Scan {
         })
     }
 
-    /// If the footer takes a round trip, the `extents` are brought into the cache meanwhile.
-    async fn open_ahead(&self, file: &Entry, extents: &[Extent]) -> Result<Arc<Footer>> {
-        let (Resources { footers, store, .. }, reads) = (&*self.query.resources, &self.query.reads);
-        let is_worthwhile = store.has_cache() && footers.held::<Footer>(file).is_none();
-        let ahead = is_worthwhile.then(|| read_data(store, file, extents, reads));
-        // The morsel meets any error again.
-        tokio::join!(footers.data(file, reads), OptionFuture::from(ahead)).0
-    }
-
     async fn morsel_of(&self, split: Split, top_k: Option<Arc<TopK>>) -> Result<Morsel> {
         let Split {
             file,
@@ -230,38 +194,13 @@ impl Scan {
             step,
             bytes,
             bar,
-            extents,
         } = split;
         if let Some((top_k, bar)) = top_k.as_ref().zip(bar) {
             top_k.raise_bar(bar);
         }
-        if file.object.tenant != self.query.tenant {
-            return Err(QueryError::Internal(format!(
-                "{} is another tenant's",
-                file.object
-            )));
-        }
-        let footer = self.open_ahead(&file, &extents).await?;
-        let candidate = |GroupRows {
-                             group,
-                             rows,
-                             times,
-                             windows,
-                             has_other_severities,
-                         }| {
-            let (file, footer) = (file.clone(), footer.clone());
-            Candidate {
-                file,
-                footer,
-                group,
-                rows,
-                times,
-                windows,
-                has_other_severities,
-                longest: i64::MAX,
-            }
-        };
-        let candidates = groups.into_iter().map(candidate).collect();
-        Ok(Morsel::new(self, top_k, candidates, step, bytes))
+        let candidates = groups.into_iter().map(|it| it.into_candidate(&file));
+        let mut morsel = Morsel::new(self, top_k, candidates.collect(), step, bytes);
+        morsel.open_here().await?;
+        Ok(morsel)
     }
 }

@@ -113,7 +113,7 @@ impl Top {
     }
 
     pub fn promise_of_group(self, candidate: &Candidate) -> i64 {
-        match &candidate.footer.groups()[candidate.group].durations {
+        match &candidate.durations {
             Some(stored) if self.first == First::Slowest => {
                 candidate
                     .longest

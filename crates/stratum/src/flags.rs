@@ -95,7 +95,7 @@ pub struct Flags {
     /// or container]
     #[arg(long, env = "STRATUM_MEMORY", value_name = "SIZE")]
     pub memory: Option<ByteSize>,
-    /// A scan shares with the other query nodes what it has to read beyond this
+    /// A scan is shared with the other query nodes once the files that it opens add up to this
     #[arg(
         long,
         env = "STRATUM_FAN_OUT_ABOVE",

@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use stratum_cluster::{HERE, Homes};
 use stratum_model::{Kind, MINUTE, Signal, Tenant};
 use stratum_store::{
     Store,
@@ -53,7 +54,7 @@ async fn check(conducts: &'static [Conduct], engine_refuses: bool) {
         fixture.fan_out_to([]);
         let alone = fixture.lines(sql).await;
         let peers = [fixture.peer(conducts).await, fixture.peer(&[Sound]).await];
-        let peer_timeout = if matches!(conducts, [IsPaused | IsStarved]) {
+        let peer_timeout = if matches!(conducts, [.., IsPaused | IsStarved]) {
             Duration::from_millis(750)
         } else {
             config().peer_timeout
@@ -106,6 +107,14 @@ checks! {
     a_busy_peer_is_done_without: [IsBusy], false;
     a_peer_refuses_a_request_that_is_too_new_for_it: [IsOlder], true;
     a_peer_reads_only_the_files_of_the_tenant: [IsMisled], true;
+    a_peer_refuses_rows_that_do_not_exist: [IsSentNoSuchRows], true;
+    a_peer_that_cannot_open_files_costs_only_time: [OpensNothing], false;
+    a_home_that_opens_its_files_and_is_killed_loses_no_row: [Sound, IsKilled], false;
+    a_home_that_opens_its_files_and_ends_early_loses_no_row: [Sound, EndsEarly], false;
+    a_home_that_opens_its_files_and_is_paused_loses_no_row: [Sound, IsPaused], false;
+    a_home_that_opens_its_files_and_is_starved_loses_no_row: [Sound, IsStarved], false;
+    a_home_that_opens_its_files_and_is_busy_loses_no_row: [Sound, IsBusy], false;
+    a_home_that_opens_its_files_reads_only_those_of_the_tenant: [Sound, IsMisled], true;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -137,12 +146,12 @@ async fn costs_count_every_node_and_explain_shows_the_peers() {
     );
 
     assert_eq!(shared.files_read, FILES as u64);
-    // The peer reads the footers of its files again, and nothing else twice.
-    assert!(
-        (1..FILES as u64).contains(&(shared.requests - alone.requests)),
-        "{shared:?} {alone:?}"
+    // Each file is opened and read by its home alone, so nothing is fetched twice.
+    assert_eq!(step("files_opened_on_peers"), step("row_groups_on_peers"));
+    assert_eq!(
+        (shared.requests, shared.bytes_read),
+        (alone.requests, alone.bytes_read)
     );
-    assert!(shared.bytes_read > alone.bytes_read);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -174,7 +183,7 @@ async fn peers_filter_the_large_side_of_a_join_or_leave_it_alone() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn what_is_small_or_cached_asks_nobody() {
+async fn what_is_small_asks_nobody_and_what_is_repeated_is_cached_by_its_homes() {
     let mut fixture = logs().await;
     let peers = [fixture.peer(&[Sound]).await];
     fixture.fan_out_with(
@@ -191,12 +200,16 @@ async fn what_is_small_or_cached_asks_nobody() {
     let recent = format!("time >= {} AND body", fixture.time(57 * MINUTE));
     assert_eq!(tasks(&COUNTS.replace("body", &recent)).await, 0);
     assert_eq!(
-        tasks("SELECT body FROM logs WHERE body LIKE '%card%' ORDER BY time DESC LIMIT 10").await,
+        tasks(&format!(
+            "SELECT body FROM logs WHERE {recent} LIKE '%card%' ORDER BY time DESC LIMIT 10"
+        ))
+        .await,
         0
     );
     assert_eq!(tasks("SELECT time, host FROM logs").await, 0);
     assert_ne!(tasks(COUNTS).await, 0);
-    assert_eq!(tasks(COUNTS).await, 0);
+    let again = fixture.lines(&format!("EXPLAIN ANALYZE {COUNTS}")).await;
+    assert_eq!(step(&again.concat(), "row_groups_read"), 0);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -233,7 +246,7 @@ async fn a_lost_file_is_an_error_or_is_counted_as_left_whoever_was_to_read_it() 
             ..config()
         },
     );
-    // The asking node then has the footers, so the loss is met by whoever reads the rows.
+    // The homes then have the footers, so the loss is met by whoever reads the rows.
     fixture
         .lines("SELECT count(*) FROM logs WHERE service = 'nobody here'")
         .await;
@@ -294,9 +307,11 @@ async fn lateness_makes_no_answer_partial_but_one_that_is_stops_in_time_and_says
         QueryError::Deadline
     );
 
-    let lost = fixture.entries(Signal::Logs, Kind::Data).await[0]
-        .object
-        .clone();
+    // Only its home opens a file.
+    let homes = Homes::new("here", &[&peers[0].address]);
+    let files = fixture.entries(Signal::Logs, Kind::Data).await;
+    let mut names = files.iter().map(|it| it.object.clone());
+    let lost = names.find(|it| homes.first(it.unique) == HERE).unwrap();
     fixture.store.delete(&[lost]).await.unwrap();
     // A new engine, which has not opened the file yet.
     fixture.fan_out_to(&peers);
@@ -343,4 +358,45 @@ async fn a_query_that_is_given_up_stops_on_its_peers() {
     let stopped = timeout(Duration::from_secs(8), until_peer_works(false)).await;
     runtime.shutdown_background();
     assert!(stopped.is_ok());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_page_of_rows_fetches_no_footer_twice_and_reads_no_more_than_on_one_node() {
+    let mut fixture = logs().await;
+    let sql =
+        "SELECT span_id FROM logs WHERE body LIKE '%card%' ORDER BY time DESC, span_id LIMIT 50";
+    let alone = fixture.sql(sql).await.unwrap();
+    let peers = [fixture.peer(&[Sound]).await, fixture.peer(&[Sound]).await];
+    fixture.fan_out_to(&peers);
+    let shared = fixture.sql(sql).await.unwrap();
+    assert_eq!(lines(&shared.value.batches), lines(&alone.value.batches));
+    assert_eq!(shared.stats.files_read, alone.stats.files_read);
+    assert_eq!(shared.stats.requests, alone.stats.requests);
+    assert!(peers.iter().any(|peer| peer.asked.load(Relaxed) > 0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_home_keeps_the_footers_of_the_last_day_and_no_older_ones() {
+    let mut fixture = Fixture::new(1).await;
+    let now = (fixture.catalog.clock().unwrap().now - fixture.start) / MINUTE;
+    let mut new_footer_bytes = 0;
+    for minute in [now - 25 * 60, now - 20 * 60] {
+        let file = fixture.flush(Signal::Logs, FILE_ROWS, minute..minute + 1, 100);
+        let file = Arc::new(file.await);
+        let merged = fixture.merge(vec![file], false).await;
+        let data = merged.iter().find(|it| it.object.kind == Kind::Data);
+        new_footer_bytes = data.unwrap().footer.length as usize;
+    }
+    let without = fixture.sql(COUNTS).await.unwrap().stats;
+    let keeping = Config {
+        kept_footer_bytes: 1 << 20,
+        ..config()
+    };
+    fixture.fan_out_with([], keeping);
+    while fixture.engine.footer_bytes() == 0 {
+        sleep(Duration::from_millis(20)).await;
+    }
+    assert_eq!(fixture.engine.footer_bytes(), new_footer_bytes);
+    let with = fixture.sql(COUNTS).await.unwrap().stats;
+    assert_eq!(with.requests + 1, without.requests);
 }

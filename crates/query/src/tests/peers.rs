@@ -27,6 +27,10 @@ pub enum Conduct {
     Sound,
     /// Inside the scan.
     Panics,
+    /// It is told to read a row group that the file lacks.
+    IsSentNoSuchRows,
+    /// It skips the files that it is to open, as a release does that knows of no such task.
+    OpensNothing,
     /// Its connection breaks halfway through a reply.
     IsKilled,
     /// Half a reply, sent as if it were all.
@@ -167,9 +171,11 @@ async fn behave(
     let (head, body) = request.into_parts();
     let mut task: Task = decode(&to_bytes(body, usize::MAX).await.unwrap()).unwrap();
     match conduct {
-        Conduct::Panics if let Some(split) = task.splits.last_mut() => {
+        Conduct::Panics if let Some(split) = task.splits.last_mut() => split.groups.clear(),
+        Conduct::IsSentNoSuchRows if let Some(split) = task.splits.last_mut() => {
             split.groups[0].group = usize::MAX
         }
+        Conduct::OpensNothing => task.openings.clear(),
         Conduct::Forgets if let Some(RuntimeFilter::Named(name)) = &mut task.runtime_filter => {
             name[0] ^= 1
         }

@@ -1,7 +1,7 @@
 //! Aggregates the rows of one morsel: by counting, or else by DataFusion's own first half of the
 //! aggregation.
 
-use std::{slice, sync::OnceLock};
+use std::sync::OnceLock;
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch},
@@ -123,7 +123,9 @@ impl Aggregation {
         if let Some((turns, first, mut reading)) = postponed {
             _turn = reading.without_core(turns.acquire()).await;
             states = self.aggregate(morsel, first, reading).await?;
-            self.cache(morsel, slice::from_ref(&states))?;
+            if let Some((cache, key)) = self.place(morsel) {
+                states = cache.insert(key, states)?;
+            }
         }
         if states.get_array_memory_size() > BULKY_BYTES.get() {
             let turns = morsel.scan.query.resources.cores.div_ceil(2);
@@ -141,16 +143,6 @@ impl Aggregation {
     pub fn has_cached(&self, morsel: &Morsel) -> bool {
         self.place(morsel)
             .is_some_and(|(cache, key)| cache.has(key))
-    }
-
-    /// Keeps the states that a peer made of the morsel.
-    pub fn cache(&self, morsel: &Morsel, states: &[RecordBatch]) -> Result<()> {
-        let Some((cache, key)) = self.place(morsel) else {
-            return Ok(());
-        };
-        cache
-            .insert(key, concat_batches(&self.operators.states, states)?)
-            .map(drop)
     }
 
     /// The keys, then a state for each measure. All the measures must take weights.

@@ -258,7 +258,7 @@ impl Unread {
         let partitions = Vec::from_iter(self.partitions.drain(..).map(|it| it.item));
         let mut files = Vec::from_iter(self.files.drain(..).map(|it| it.item));
         let mut groups = Vec::from_iter(self.groups.drain(..).map(|it| it.item));
-        self.pruner.narrow(&mut files, &mut groups)?;
+        self.pruner.narrow(&mut files, &mut groups).await?;
         self.add_partitions(partitions);
         self.add_files(files);
         self.add_groups(groups);

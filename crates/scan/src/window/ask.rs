@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use arrow::array::RecordBatch;
 use futures::{
     Stream, StreamExt,
-    future::{ready, try_join, try_join_all},
+    future::{ready, try_join},
     stream,
 };
 use itertools::Itertools;
@@ -137,7 +137,7 @@ impl Scan {
             let _ = states.ok_or_else(senseless)?.send(batch).await;
         }
         if !answer.found.is_empty() {
-            (self.offer_found_rows(answer.found, top_k.ok_or_else(senseless)?)).await?;
+            (self.offer_found_rows(answer.found, top_k.ok_or_else(senseless)?))?;
         }
         Ok(answer.left)
     }
@@ -206,51 +206,22 @@ impl Scan {
     }
 
     /// Leaves those that then reach the bar with `top_k`, to be read whole.
-    pub(super) async fn offer_found_rows(&self, mut found: Vec<Found>, top_k: &TopK) -> Result<()> {
+    pub(super) fn offer_found_rows(&self, mut found: Vec<Found>, top_k: &TopK) -> Result<()> {
         top_k.offer(found.iter().map(|(_, row)| row.score));
         let bar = top_k.bar();
         found.retain(|(_, row)| row.score >= bar);
-        found.sort_unstable_by_key(|(file, it)| (Arc::as_ptr(file).addr(), it.group, it.row));
-        let by_file = found.chunk_by(|a, b| Arc::ptr_eq(&a.0, &b.0));
-        let each = by_file
-            .map(|it| self.keep_rows_of(&it[0].0, it.iter().map(|it| &it.1).collect(), top_k));
-        try_join_all(each.collect_vec()).await.map(drop)
-    }
-
-    async fn keep_rows_of(
-        &self,
-        file: &Arc<Entry>,
-        found: Vec<&FoundRow>,
-        top_k: &TopK,
-    ) -> Result<()> {
-        let query = &self.query;
-        let footer = match query.resources.footers.data(file, &query.reads).await {
-            Ok(footer) => footer,
-            Err(error) => return query.tolerate(error),
-        };
-        for rows in found.chunk_by(|a, b| a.group == b.group) {
-            let (group, last) = (rows[0].group, rows[rows.len() - 1].row);
-            let stored = footer.groups().get(group).filter(|it| last < it.rows);
-            let times = stored.ok_or_else(senseless)?.times.hull();
-            let runs = rows.chunk_by(|a, b| a.row + 1 == b.row);
-            let range = |run: &[&FoundRow]| Range {
-                start: run[0].row,
-                end: run[0].row + run.len() as u32,
+        let group_of = |(file, row): &Found| (file.object.unique, row.group);
+        found.sort_unstable_by_key(|it| (group_of(it), it.1.row));
+        for rows in found.chunk_by(|a, b| group_of(a) == group_of(b)) {
+            let runs = rows.chunk_by(|a, b| a.1.row.checked_add(1) == Some(b.1.row));
+            let range = |run: &[Found]| Range {
+                start: run[0].1.row,
+                end: run[0].1.row.saturating_add(run.len() as u32),
             };
-            let candidate = Candidate {
-                file: file.clone(),
-                footer: footer.clone(),
-                group,
-                rows: runs.map(range).collect(),
-                times,
-                windows: vec![times],
-                has_other_severities: false,
-                longest: i64::MAX,
-            };
-            top_k.keep(
-                candidate,
-                rows.iter().map(|it| it.score).fold(i64::MIN, i64::max),
-            );
+            let (file, first) = &rows[0];
+            let candidate = Candidate::unopened(file, first.group, runs.map(range).collect());
+            let best = rows.iter().map(|it| it.1.score).fold(i64::MIN, i64::max);
+            top_k.keep(candidate.ok_or_else(senseless)?, best);
         }
         Ok(())
     }

@@ -83,7 +83,7 @@ impl Scan {
             answer.append(of_last.join_next().await.expect("it was spawned")??);
             self.count_as_listed(&answer);
             let top_k = Arc::new(TopK::new(self.top.expect("it is for the first rows")));
-            self.offer_found_rows(answer.found, &top_k).await?;
+            self.offer_found_rows(answer.found, &top_k)?;
             Ok(self.read_files(answer.left, Some(top_k)))
         });
         Ok(Some((found, rows)))

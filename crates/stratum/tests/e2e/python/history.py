@@ -46,7 +46,7 @@ RULES = [
 # Expiry may go by the bucket's clock, which is read in whole seconds.
 CLOCKS_DIFFER_MAX = 3 * SECOND
 # A run in which no query took one of these says too little.
-PATHS = ["standing_results", "summary_cells_used", "files_in_window", "row_groups_read"]
+PATHS = ["standing_results", "summary_cells_used", "files_in_window", "row_groups_read", "files_opened_on_peers"]
 SCHEMAS = {
     "logs": everyday_rows.SCHEMAS["logs"],
     "spans": pyarrow.schema([*everyday_rows.SCHEMAS["spans"], ("trace", pyarrow.int64()), ("span", pyarrow.int64()), ("level", pyarrow.string())]),
