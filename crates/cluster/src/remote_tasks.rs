@@ -143,6 +143,7 @@ impl RemoteTasks {
             window_files,
             segments,
             openings,
+            whole_spans,
         } = task;
         let resources = self.resources.clone();
         // With no files, and no partial answers: it reads the splits, all of them, and nothing
@@ -175,6 +176,10 @@ impl RemoteTasks {
                     ..Done::default()
                 });
             }
+            let scan = match whole_spans {
+                true => scan.of_whole_spans(),
+                false => scan,
+            };
             if !openings.is_empty() {
                 let opened = scan.open_for_peer(&openings).await?;
                 return Ok(Done {

@@ -135,6 +135,7 @@ impl Cluster for QueryPeers {
         let task = Task {
             query_bytes: scan.query.reads.appetite(),
             openings,
+            whole_spans: scan.is_of_whole_spans(),
             ..Task::empty(&scan.query, scan.request.encode().into())
         };
         match self.ask(home, &task, scan, self.timeout).await {
@@ -370,6 +371,7 @@ impl Shared {
             query_bytes: query.reads.appetite(),
             runtime_filter,
             splits,
+            whole_spans: self.scan.is_of_whole_spans(),
             ..Task::empty(query, request.clone())
         };
         let traces = self.scan.traces_from_join();

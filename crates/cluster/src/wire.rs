@@ -19,7 +19,7 @@ use stratum_wire::{message, oneof};
 use tokio::time::Instant;
 
 /// Releases may differ in what a morsel yields, so only nodes of one release help each other.
-pub(crate) const PATH: &str = concat!("/peer/scan/", env!("CARGO_PKG_VERSION"), "-6");
+pub(crate) const PATH: &str = concat!("/peer/scan/", env!("CARGO_PKG_VERSION"), "-6.1");
 const _: () = assert!(stratum_scan::STATES_VERSION == 6, "the path must name it");
 /// Any reply shows that the node is alive.
 pub const PROBE_PATH: &str = "/peer/alive";
@@ -46,11 +46,13 @@ pub struct Task {
     pub segments: Option<Arc<SegmentTask>>,
     /// Or else files, which it is to open.
     pub openings: Vec<Opening>,
+    /// Whether the splits or openings are of a scan that yields whole spans.
+    pub whole_spans: bool,
     /// Or else the snapshot in which it is to run the whole request.
     pub snapshot: Option<PeerSnapshot>,
 }
 // Number 21 is retired.
-message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_left, 6 splits, 7 query_cpu, 20 query_age, 71 is_large, 8 window_files, 30 segments, 40 openings, 70 snapshot });
+message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_left, 6 splits, 7 query_cpu, 20 query_age, 71 is_large, 8 window_files, 30 segments, 40 openings, 41 whole_spans, 70 snapshot });
 
 /// See [`stratum_catalog::Catalog::snapshot_of_peer`].
 #[derive(Clone, Copy)]
@@ -77,6 +79,7 @@ impl Task {
             window_files: Vec::new(),
             segments: None,
             openings: Vec::new(),
+            whole_spans: false,
             snapshot: None,
         }
     }

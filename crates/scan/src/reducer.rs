@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, AsArray, LargeBinaryArray, RecordBatch};
+use itertools::Itertools;
 use stratum_format::{Column, Footer, Rows};
 use stratum_model::{Entry, Signal, StoredSpan};
 use tokio::sync::mpsc;
 
 use crate::{
-    Morsel, Result, Scan, Step, aggregate::Aggregation, projection::Projection, pruner::Candidate,
+    Morsel, QueryError, Result, Scan, Selected, Step, aggregate::Aggregation,
+    projection::Projection, pruner::Candidate,
 };
 
 /// Turns each morsel into the items of a scan's stream.
@@ -45,6 +47,8 @@ pub(crate) trait Reducer: Send + Sync + 'static {
 pub(crate) enum Batcher {
     Rows(Projection),
     Groups(Arc<Aggregation>),
+    /// In place of the request's output: all these columns of spans. Each row group's are one binary value.
+    Spans(Vec<Column>),
 }
 
 impl Reducer for Batcher {
@@ -54,6 +58,7 @@ impl Reducer for Batcher {
         match self {
             Self::Rows(projection) => &projection.columns,
             Self::Groups(aggregation) => aggregation.columns(candidate),
+            Self::Spans(columns) => columns,
         }
     }
 
@@ -70,6 +75,14 @@ impl Reducer for Batcher {
                     .await
             }
             Self::Groups(aggregation) => aggregation.deliver(morsel, results).await,
+            Self::Spans(columns) => {
+                let produce = |_: &_, rows: &mut Selected| {
+                    let sent = rows.reader().whole_rows(Signal::Spans)?.send();
+                    let sent: ArrayRef = Arc::new(LargeBinaryArray::from_iter_values([sent]));
+                    Ok(RecordBatch::try_from_iter([("spans", sent)])?)
+                };
+                morsel.send_each(columns, results, produce).await
+            }
         }
     }
 
@@ -87,27 +100,14 @@ impl Reducer for Batcher {
     }
 }
 
-/// Rebuilds spans from all of their columns.
-pub(crate) struct WholeSpans(Vec<Column>);
-
-impl Default for WholeSpans {
-    fn default() -> Self {
-        Self(Footer::all_columns(Signal::Spans))
-    }
-}
-
-impl Reducer for WholeSpans {
-    type Item = Vec<StoredSpan>;
-
-    fn columns(&self, _: &Candidate) -> &[Column] {
-        &self.0
-    }
-
-    async fn deliver(&self, morsel: &Morsel, results: &mpsc::Sender<Self::Item>) -> Result<()> {
-        morsel
-            .send_each(&self.0, results, |_, rows| Ok(rows.reader().spans()?))
-            .await
-    }
+/// Those in a batch of [`Batcher::Spans`].
+pub(crate) fn spans_of(batch: &RecordBatch) -> Result<Vec<StoredSpan>> {
+    let sent = batch
+        .columns()
+        .first()
+        .and_then(|it| it.as_binary_opt::<i64>());
+    let spans = sent.and_then(|it| Rows::spans_sent(it.iter().exactly_one().ok()??));
+    spans.ok_or_else(|| QueryError::Internal("a span's columns disagree".to_owned()))
 }
 
 /// Gives rows as they are stored, each row group's with its file.

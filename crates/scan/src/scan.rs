@@ -15,7 +15,7 @@ use crate::{
     aggregate::{Aggregation, RollupScan, SummaryScan, cells_in},
     filter::Filter,
     projection::Projection,
-    reducer::{Batcher, WholeRows, WholeSpans},
+    reducer::{Batcher, WholeRows, spans_of},
     top_k::Top,
 };
 
@@ -136,7 +136,21 @@ impl Scan {
 
     /// The matching spans as they were sent, in place of the request's output.
     pub fn spans(&self) -> BoxStream<'static, Result<Vec<StoredSpan>>> {
-        self.run(Arc::new(WholeSpans::default()))
+        let scan = self.clone().of_whole_spans();
+        let batches = scan.run(scan.batcher.clone());
+        batches.map(|batch| spans_of(&batch?)).boxed()
+    }
+
+    /// The same scan, whose batches are those of [`Self::spans`].
+    pub fn of_whole_spans(self) -> Self {
+        let columns = stratum_format::Footer::all_columns(stratum_model::Signal::Spans);
+        let batcher = Arc::new(Batcher::Spans(columns));
+        Self { batcher, ..self }
+    }
+
+    /// Whether it is [such a scan](Self::of_whole_spans).
+    pub fn is_of_whole_spans(&self) -> bool {
+        matches!(*self.batcher, Batcher::Spans(_))
     }
 
     /// The matching rows with all their columns, and the files that they are in. It runs on this node alone.

@@ -152,6 +152,10 @@ pub(super) fn read_spans(file: &Stored) -> Vec<StoredSpan> {
     };
     each_group(file, |reader| {
         let own = reader.spans().unwrap();
+        let sent = reader.whole_rows(Signal::Spans).unwrap().send();
+        // As text, since NaN equals nothing.
+        let received = crate::Rows::spans_sent(&sent).unwrap();
+        assert_eq!(format!("{received:?}"), format!("{own:?}"));
         assert!(own.is_sorted_by_key(place));
         spans.extend(own);
     });

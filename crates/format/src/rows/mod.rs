@@ -11,6 +11,7 @@ mod restore;
 mod retry_columns;
 mod row;
 mod select;
+mod sent;
 mod source;
 mod table;
 

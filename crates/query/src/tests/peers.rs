@@ -53,6 +53,8 @@ pub struct Peer {
     pub asked: Arc<AtomicUsize>,
     /// How often the engine itself refused, whatever became of the reply.
     pub failed: Arc<AtomicUsize>,
+    /// How many splits of whole spans it was sent.
+    pub read_spans: Arc<AtomicUsize>,
 }
 
 impl Fixture {
@@ -69,16 +71,17 @@ impl Fixture {
         conducts: &'static [Conduct],
     ) -> Peer {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (asked, failed): (Arc<AtomicUsize>, Arc<AtomicUsize>) = Default::default();
+        let [asked, failed, read_spans]: [Arc<AtomicUsize>; 3] = Default::default();
         let peer = Peer {
             address: listener.local_addr().unwrap().to_string(),
             asked: asked.clone(),
             failed: failed.clone(),
+            read_spans: read_spans.clone(),
         };
         let behave = from_fn(move |request, next| {
             behave(
                 conducts[asked.fetch_add(1, Relaxed) % conducts.len()],
-                failed.clone(),
+                [failed.clone(), read_spans.clone()],
                 request,
                 next,
             )
@@ -129,6 +132,7 @@ impl Fixture {
         Peer {
             address,
             asked: Arc::default(),
+            read_spans: Arc::default(),
             failed,
         }
     }
@@ -158,7 +162,7 @@ impl Fixture {
 
 async fn behave(
     conduct: Conduct,
-    failed: Arc<AtomicUsize>,
+    [failed, read_spans]: [Arc<AtomicUsize>; 2],
     request: Request,
     next: Next,
 ) -> Response {
@@ -170,6 +174,7 @@ async fn behave(
     }
     let (head, body) = request.into_parts();
     let mut task: Task = decode(&to_bytes(body, usize::MAX).await.unwrap()).unwrap();
+    read_spans.fetch_add(task.splits.len() * usize::from(task.whole_spans), Relaxed);
     match conduct {
         Conduct::Panics if let Some(split) = task.splits.last_mut() => split.groups.clear(),
         Conduct::IsSentNoSuchRows if let Some(split) = task.splits.last_mut() => {

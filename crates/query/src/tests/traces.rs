@@ -1,4 +1,4 @@
-use std::cmp::Reverse;
+use std::{cmp::Reverse, sync::atomic::Ordering::Relaxed};
 
 use itertools::Itertools;
 use rand::Rng;
@@ -6,6 +6,7 @@ use stratum_model::{HOUR, Signal, SpanId, SpanKind, SpanStatus, Tenant, TimeRang
 
 use super::{
     fixture::{Fixture, config},
+    peers::Conduct::Sound,
     records::{Record, SERVICES, record, trace_id},
 };
 use crate::{Config, QueryOptions, SpanJoin, TraceSearch};
@@ -145,4 +146,36 @@ async fn calls_are_counted_as_a_join_counts_them_however_few_spans_fit_in_memory
         });
         itertools::assert_equal(found.sorted(), expected.iter().cloned().sorted());
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn homes_read_whole_spans_as_one_node_does() {
+    let mut fixture = Fixture::new(2).await;
+    fixture.nests = true;
+    for minute in 0..40 {
+        (fixture.flush(Signal::Spans, 200, minute..minute + 2, 30)).await;
+    }
+    let search = async |fixture: &Fixture| {
+        let search = TraceSearch {
+            service: Some("cart".into()),
+            operation: None,
+            tags: Vec::new(),
+            start: TimeRange::ALL,
+            duration_min_ns: None,
+            duration_max_ns: None,
+            limit: 5,
+        };
+        let tenant = Tenant::default();
+        let found = fixture.engine.search_traces(&tenant, search).await.unwrap();
+        assert_eq!(found.value.len(), 5);
+        format!(
+            "{:?}",
+            Vec::from_iter(found.value.iter().map(|it| &it.spans))
+        )
+    };
+    let alone = search(&fixture).await;
+    let peers = [fixture.peer(&[Sound]).await];
+    fixture.fan_out_to(&peers);
+    assert!(search(&fixture).await == alone);
+    assert_ne!(peers[0].read_spans.load(Relaxed), 0);
 }
