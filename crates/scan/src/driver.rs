@@ -322,7 +322,7 @@ impl<O: Reducer> Morsels<O> {
             let (is_shared, output) = (self.placement.is_shared(), &self.planner.output);
             let goes = |it: &mut Morsel| match it.is_opened_here() {
                 true => is_shared && !it.has_head_start() && !output.has_cached(it),
-                false => true,
+                false => is_shared || self.placement.home_of(&it.candidates[0].file).is_some(),
             };
             let with_home = |it: Morsel| (self.placement.home_of(&it.candidates[0].file), it);
             elsewhere.extend(morsels.extract_if(.., goes).map(with_home));
