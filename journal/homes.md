@@ -23,3 +23,53 @@ Only that one was built. Flushed files are left out, since they last seconds.
 Every node now opens new derived objects of up to 16 parts ahead, where only their home did, because whichever node is asked reads those itself.
 
 **What it costs.** Nothing puts back a file that the bucket has lost. The rows of the newest files, and the blocks of the newest summaries, take a round of GETs that the tier saved.
+
+## Files go to their homes
+
+| | hops in a wave | |
+|---|--:|---|
+| The asking node opens every file, as in 0.3 | 1 | It parses alone, and finds a warm footer for one file in six. The peer that reads a morsel fetches the footer again |
+| It gets each stored footer from the home | 1 or 2 | That saves the GET, and none of the parsing |
+| A home opens, prunes and reads in one task | 1 | The plan that I was given. But no home knows which of its row groups are among the most promising of all, so each finds a whole page: up to six times the rows (c). And a huge file cannot be divided before somebody has its footer |
+| **A home opens and prunes, and names the row groups. Their morsels then go there** | 2 | Chosen. A hop is about a millisecond (g), against 55 for a round of GETs |
+
+Only the last was built. It keeps one scheduler of morsels, with its retries and its stealing, and the waves plan as they do on one node.
+Each row group comes back with the bytes that each step would fetch, which is all that planning needs of a footer. Opening changes nothing, so a home that fails or is 750 ms late costs only that its files are opened again.
+
+| 60 files, one peer (m; `query/src/tests/fan_out.rs`) | 0.3 | now |
+|---|---|---|
+| a count's GETs, beyond those of one node | one for each file that the peer read | none |
+| the asking node's footers | all | its own |
+
+On three nodes a page of rows also reads the same files as on one, with the same GETs (m). What this gains in time at full size was not measured alone.
+
+- **A huge file.** A home takes 8 tasks of 2 MB for each core, and other nodes take the rest. A stolen morsel costs a round for its footer, in which four cores would have read 36 MB (c), so stealing sooner would gain little.
+- **`--fan-out-above` counts files' sizes,** since the choice now comes before any footer is known. So a small store still asks nobody.
+- **A small query's task is no longer refused for want of cores.** It comes for the home's footers and cached ranges, and elsewhere it would take a round more.
+- **Look-ups and traces go to homes too.** They used to stay, since a peer only added a hop. Now it saves a round. Spans travel as the columns that they are rebuilt from.
+- **A join's files are opened by the asking node,** which alone has its keys. Their morsels still go home.
+
+**What it costs.** The asking node no longer caches its peers' partial aggregates, so a repeated scan makes calls where it made none.
+Each task of a wave has only the bar that it was sent, so a wave that is read whole may decode more rows than on one node. And nearly every query now meets a paused node, for about 470 ms, until a probe has failed.
+
+The slow-query log's `rounds` now goes on through peers. Otherwise moving GETs to them would have looked like a gain. So its figures are higher than those of 0.3 for the same work.
+
+## Lazy footers
+
+A row group's list of chunks is decoded when it is first used. In the prototype that took a full file's footer from 849 to 363 µs (m), with no check of the list.
+Here a malformed list gives every column a chunk that fails its checksum, so it is damage and never a row group of NULLs. Merges, `verify` and the writers still check all lists at once.
+It gains only for row groups that are ruled out by their service or time, since a home decodes the list of each that it names.
+
+## A cheaper GET
+
+A GET's body was copied into one buffer, each extent out of that, and later to the cache's disk. In the profile, `malloc` and page faults were 0.75 of the store's 2.0 cores, and the cache of ranges 0.34 (m).
+
+| | |
+|---|---|
+| One pooled buffer for a body, and a cache of ranges | Not built. A range is seldom asked for twice with the same bounds, so the cache would need an index of extents as well, and would hold the gaps |
+| **Cut the body into its extents as it arrives** | Chosen. One copy in place of two, none of the gaps, and no allocation of the whole reply's size. A read also waits once for each GET, and no longer once for each extent |
+| No task for each GET | Not built. The task is what runs a GET on the threads for transfers, and lets its readers share it. All of tokio is 0.9 cores (m), of which these tasks are a part |
+| Write to the disk only what is read twice | The second run of a query on a small node would then miss, where it hits today |
+| **Limit the disk's turnover** | Chosen. It takes a quarter of the cache at once, and then its size in half an hour: 6 MB a second, where a busy node reads 100 to 300 (c). What is beyond that stays in memory only |
+
+Neither was timed alone.
