@@ -33,7 +33,7 @@ use crate::{
 };
 
 /// Files being opened at once by one scan, and by one that seeks the first rows, in which that is a whole round.
-pub(crate) const OPENS_MAX: usize = 256;
+const OPENS_MAX: usize = 256;
 const WAVE_OPENS_MAX: usize = 512;
 /// A scan that is shared opens this many times more.
 const SHARED_OPENS_FACTOR: Threshold = Threshold::new(4);
