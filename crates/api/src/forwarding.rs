@@ -199,7 +199,9 @@ async fn forward(
 ) -> Option<Response> {
     let principal: &Principal = head.extensions.get()?;
     let headers = head.headers.iter().filter(|(name, _)| {
-        [ACCEPT, CONTENT_TYPE].contains(name) || name.as_str().starts_with("mcp-")
+        [ACCEPT, CONTENT_TYPE].contains(name)
+            || name.as_str().starts_with("mcp-")
+            || *name == stratum_loki::ENCODING_FLAGS
     });
     let envelope = Envelope {
         method: head.method.to_string(),
@@ -226,6 +228,10 @@ async fn forward(
         .ok()
         .filter(|it| it.status() != StatusCode::SERVICE_UNAVAILABLE)?;
     let (status, mut headers) = (reply.status(), reply.headers().clone());
+    // Only a peer that lacks Loki's routes answers them so.
+    if status == StatusCode::NOT_FOUND && head.uri.path().starts_with(stratum_loki::PATH_PREFIX) {
+        return None;
+    }
     for of_this_hop in [CONNECTION, TRANSFER_ENCODING] {
         headers.remove(of_this_hop);
     }

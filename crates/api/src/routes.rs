@@ -65,6 +65,7 @@ pub(crate) fn declared(node: &AppState) -> Routes<AppState> {
         sql::routes,
         flight::routes,
         stratum_jaeger::routes,
+        stratum_loki::routes,
         mcp::routes,
     ];
     let router = of_any_node.with_state(Node::clone(node));

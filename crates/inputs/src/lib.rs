@@ -33,10 +33,7 @@ pub const EXPANDED_BYTES_MAX: usize = 2 << 30;
 
 /// Adds them all, but for syslog, which has a port of its own.
 pub fn routes(router: DescribedRouter) -> DescribedRouter {
-    let write = Policy {
-        kind: Kind::Write,
-        refuse: lines::refuse,
-    };
+    let write = Policy::new(Kind::Write, lines::refuse);
     elastic::routes(otlp::routes(router))
         .route(
             Method::POST,

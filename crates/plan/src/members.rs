@@ -292,6 +292,7 @@ impl Scalar {
             | Self::Lower(of)
             | Self::RoundedDown(of)
             | Self::Extract(of, _) => of.drop_members(are_absent),
+            Self::Stages(..) => {}
             Self::Test(predicate) => predicate.drop_members(are_absent),
             Self::Concat(first, second) => {
                 first.drop_members(are_absent);

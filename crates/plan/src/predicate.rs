@@ -28,7 +28,7 @@ pub enum Predicate {
     Exists(Scalar),
     /// The literal is of the scalar's type.
     Compare(Scalar, Comparison, Literal),
-    /// Whether it equals one of some texts, or one of some integers.
+    /// Whether it equals one of some texts, integers or times.
     In(Scalar, Vec<Literal>),
     /// A search of a text.
     Matches(Scalar, Pattern),
@@ -194,7 +194,8 @@ impl Predicate {
             Self::Compare(value, _, literal) => literal.is_of(&type_of(value)?),
             Self::In(value, literals) => {
                 let data_type = type_of(value)?;
-                matches!(data_type, DataType::Utf8View | DataType::Int64)
+                (matches!(data_type, DataType::Utf8View | DataType::Int64)
+                    || data_type.is_temporal())
                     && literals.iter().all(|literal| literal.is_of(&data_type))
             }
             Self::Matches(value, _) => type_of(value)? == DataType::Utf8View,

@@ -42,6 +42,9 @@ pub enum Scalar {
     Member(Members),
     /// One text and then another. NULL if either is.
     Concat(Box<Scalar>, Box<Scalar>),
+    /// What a LogQL pipeline makes of a log that has these columns. NULL if it drops the log. The text is an
+    /// encoded `stratum_logql::Task`, which may refuse a row that would take too much. SQL has no such function.
+    Stages(String, Vec<Scalar>),
 }
 
 impl Scalar {
@@ -145,6 +148,7 @@ impl Scalar {
             | Self::Extract(..)
             | Self::Member(_)
             | Self::Union(_)
+            | Self::Stages(..)
             | Self::Concat(..) => DataType::Utf8View,
             Self::TimeBucket { .. } => Self::from(Fixed::Time).data_type(),
             Self::Test(_) => DataType::Boolean,
@@ -155,7 +159,7 @@ impl Scalar {
     pub fn leaves(&self) -> Vec<&Scalar> {
         match self {
             Self::Column(_) | Self::TimeBucket { .. } => vec![self],
-            Self::Coalesce(choices) | Self::Union(choices) => {
+            Self::Coalesce(choices) | Self::Union(choices) | Self::Stages(_, choices) => {
                 choices.iter().flat_map(Self::leaves).collect()
             }
             Self::Integer(of)
@@ -217,6 +221,9 @@ impl Scalar {
             Self::Lower(of) | Self::Extract(of, _) => takes(of, &[Utf8View])?,
             Self::Concat(first, second) => {
                 takes(first, &[Utf8View])? && takes(second, &[Utf8View])?
+            }
+            Self::Stages(_, columns) => {
+                (columns.iter()).all(|it| it.as_column().is_some() && it.check(signal).is_ok())
             }
             Self::TimeBucket { width, origin } => (0..*width).contains(origin),
             Self::Test(predicate) => predicate.check(signal).map(|()| true)?,

@@ -103,6 +103,10 @@ impl Display for Scalar {
                 write!(out, "{}({of}{arguments})", extraction.name())
             }
             Self::Member(members) => write!(out, "member_text({members})"),
+            Self::Stages(task, columns) => {
+                let columns = columns.iter().format(", ");
+                write!(out, "logql({}, {columns})", Quoted(task))
+            }
             Self::Concat(first, second) => write!(out, "({first} || {second})"),
         }
     }
@@ -133,6 +137,13 @@ impl Display for Predicate {
             }
             Self::Compare(value, comparison, literal) => {
                 write!(out, "{value} {} {literal}", comparison.symbol())
+            }
+            Self::In(value, literals) if value.data_type().is_temporal() => {
+                let times = literals.iter().map(|it| match it {
+                    Literal::Integer(nanos) => time(*nanos),
+                    other => other.to_string(),
+                });
+                write!(out, "{value} IN ({})", times.format(", "))
             }
             Self::In(value, literals) => {
                 write!(out, "{value} IN ({})", literals.iter().format(", "))

@@ -42,6 +42,7 @@ oneof!(Scalar {
     13 Number(of),
     14 Member(members),
     15 Union(texts),
+    16 Stages(task, columns),
 });
 oneof!(Predicate {
     1 And(parts),

@@ -39,6 +39,15 @@ pub fn time_spent() -> Duration {
     SPENT.try_get().unwrap_or_default()
 }
 
+/// Runs long work as part of the calling request. It is charged for its memory, and ends at its next
+/// checkpoint once the request has.
+pub async fn on_own_thread<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, QueryError> {
+    let meter = Meter::current().expect("every request runs under a meter");
+    Ok(tokio::task::spawn_blocking(move || meter.run(work)).await??)
+}
+
 /// A [`Node`], with what it needs to run queries. Clones are the same node.
 #[derive(Clone)]
 pub struct QueryNode {

@@ -40,6 +40,7 @@ use crate::{
 mod answering;
 mod config;
 pub mod purge;
+mod several;
 mod sizes;
 
 /// Queries that run or wait. 200 dashboards of nine panels, opened together, must fit.

@@ -75,6 +75,24 @@ impl Scanner {
 }
 
 impl Session {
+    /// One for the same query, and the same rows.
+    pub fn scanner(&self) -> Scanner {
+        Scanner(Session {
+            query: self.query.clone(),
+            scans: Scans::Run,
+            row_filter: self.row_filter.clone(),
+        })
+    }
+
+    /// The same for requests that make up the answer, and so may recur.
+    pub fn standing_scanner(&self) -> Scanner {
+        let mut scanner = self.scanner();
+        if let Scans::Standing(standing) = &self.scans {
+            scanner.0.scans = Scans::Standing(standing.clone());
+        }
+        scanner
+    }
+
     /// The request's whole answer: merged, sorted and cut.
     pub async fn answer(&self, request: ScanRequest) -> Result<Table> {
         self.answer_picking(request, None).await
@@ -93,17 +111,13 @@ impl Session {
         pieces: impl FnOnce(Scanner) -> BoxStream<'static, Result<ScanRequest>>,
         pick: Option<Pick>,
     ) -> Result<Table> {
-        let unwatched = || Session {
-            query: self.query.clone(),
-            scans: Scans::Run,
-            row_filter: self.row_filter.clone(),
-        };
+        let unwatched = || self.scanner().0;
         let partial_results = match &self.scans {
             Scans::Run | Scans::Standing(_) => {
-                unwatched().scan_each(&whole, pieces(Scanner(unwatched())), |_| {})
+                unwatched().scan_each(&whole, pieces(self.scanner()), |_| {})
             }
             Scans::Record(recorded) => {
-                let (watcher, pieces) = (recorded.clone(), pieces(Scanner(unwatched())));
+                let (watcher, pieces) = (recorded.clone(), pieces(self.scanner()));
                 let report = move |share| watcher.set_share_of_range(share);
                 recorded.keep(whole.clone(), unwatched().scan_each(&whole, pieces, report))
             }

@@ -129,6 +129,15 @@ impl From<RegexError> for QueryError {
     }
 }
 
+impl From<stratum_logql::Error> for QueryError {
+    fn from(error: stratum_logql::Error) -> Self {
+        match error {
+            stratum_logql::Error::Invalid(reason) => Self::Invalid(reason),
+            stratum_logql::Error::Interrupted => Self::Deadline,
+        }
+    }
+}
+
 impl From<Stopped> for QueryError {
     fn from(reason: Stopped) -> Self {
         match reason {

@@ -22,6 +22,7 @@ use arrow::{
 use itertools::Itertools;
 use md5::{Digest, Md5};
 use stratum_format::{AttributeMap, Column, Fixed};
+use stratum_logql::{Program, Task};
 use stratum_memory::checkpoint;
 use stratum_model::token::Needle;
 use stratum_plan::{
@@ -101,6 +102,7 @@ enum Node {
     Coalesce(Vec<Node>),
     Union(Vec<Node>),
     Concat(Box<Node>, Box<Node>),
+    Stages(Box<Program>, Vec<Column>),
     Sampled(Vec<Node>, u32),
 }
 
@@ -241,6 +243,10 @@ impl Compiler {
             Scalar::Member(members) => Node::Coalesce(self.under_each_root(members)?),
             Scalar::Concat(first, second) => {
                 Node::Concat(self.value(first)?.into(), self.value(second)?.into())
+            }
+            Scalar::Stages(task, _) => {
+                let program = Program::new(&Task::decode(task)?, &self.regexes)?;
+                Node::Stages(program.into(), scalar.columns().collect())
             }
         })
     }
@@ -502,6 +508,12 @@ impl Node {
                     .map(|(first, second)| Some([first?, second?].concat()));
                 Arc::new(both.collect::<StringViewArray>())
             }
+            Self::Stages(program, columns) => {
+                let arrays = columns.iter().map(|it| plain(&rows.column(it)?));
+                let arrays: Vec<_> = arrays.try_collect()?;
+                let check = || (interrupt.check()).or(Err(stratum_logql::Error::Interrupted));
+                Arc::new(program.texts(columns, &arrays, count, &check)?)
+            }
             Self::Sampled(by, below) => {
                 let texts: Vec<_> = by.iter().map(|it| as_text(&evaluate(it)?)).try_collect()?;
                 Arc::new(
@@ -607,6 +619,9 @@ fn is_in(value: Node, literals: &[Literal]) -> Node {
         }
     }
     value.map(move |values, _| {
+        if let Some(times) = values.as_primitive_opt::<TimestampNanosecondType>() {
+            return Ok(BooleanArray::from_unary(times, |it| integers.contains(&it)));
+        }
         Ok(match values.as_primitive_opt::<Int64Type>() {
             Some(values) => BooleanArray::from_unary(values, |it| integers.contains(&it)),
             None => BooleanArray::from_unary(values.as_string_view(), |it| texts.contains(it)),

@@ -43,6 +43,9 @@ impl Level {
     pub const SENTENCES: Self = Self(3);
     /// In summaries, each count of spans by term says how long the longest of them lasts.
     pub const LONGEST_SPANS: Self = Self(3);
+    /// A log that was pushed to Loki's route keeps its line, and the keys of its metadata. A node that stored neither
+    /// would not know it as equal to a purged one.
+    pub const PUSHED_LINES: Self = Self(3);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
     pub const NEWEST: Self = Self(3);
 

@@ -328,6 +328,17 @@ pub(super) fn secret_for<'h>(
     }
 }
 
+/// Has a password count as a key, for a route whose policy says so. Like a cookie, it does not from another site's page.
+pub(super) fn take_password_for_key(headers: &mut HeaderMap) {
+    let secret = (headers.get(AUTHORIZATION)).and_then(|it| secret_of(it.as_bytes()));
+    if let Some((secret, false)) = secret
+        && browser::check_origin(headers, "").is_ok()
+        && let Ok(bearer) = [b"Bearer ", &*secret].concat().try_into()
+    {
+        headers.insert(AUTHORIZATION, bearer);
+    }
+}
+
 /// With whether it came as `Bearer`. Shippers for other stores send `Basic` or `ApiKey`, with any name before it.
 fn secret_of(authorization: &[u8]) -> Option<(Cow<'_, [u8]>, bool)> {
     let (scheme, credentials) = str::from_utf8(authorization).ok()?.split_once(' ')?;

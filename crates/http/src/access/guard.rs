@@ -20,6 +20,7 @@ use stratum_net::{authenticate, discard};
 
 use super::{
     Principal, Scopes,
+    gate::take_password_for_key,
     keys::Scope,
     limits::RunningQuery,
     person::person_of,
@@ -55,7 +56,10 @@ pub async fn check(
     if policy.kind == Kind::Public {
         return next.run(request).await;
     }
-    let (head, body) = request.into_parts();
+    let (mut head, body) = request.into_parts();
+    if policy.takes_password {
+        take_password_for_key(&mut head.headers);
+    }
     let forwarded = head
         .extensions
         .get()

@@ -26,6 +26,8 @@ pub type Refuse = fn(Failure, &HeaderMap) -> Response;
 pub struct Policy {
     pub kind: Kind,
     pub refuse: Refuse,
+    /// Its clients may give their key as Basic's password, though it does not only write.
+    pub takes_password: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,12 +55,18 @@ pub enum Delivery {
 }
 
 impl Policy {
-    /// For a route whose failures are Stratum's own JSON.
-    pub const fn json(kind: Kind) -> Self {
+    /// For a route that words its refusals in its own way.
+    pub const fn new(kind: Kind, refuse: Refuse) -> Self {
         Self {
             kind,
-            refuse: |failure, _| failure.into_response(),
+            refuse,
+            takes_password: false,
         }
+    }
+
+    /// For a route whose failures are Stratum's own JSON.
+    pub const fn json(kind: Kind) -> Self {
+        Self::new(kind, |failure, _| failure.into_response())
     }
 }
 

@@ -35,10 +35,7 @@ const PRODUCT: [(&str, &str); 1] = [("x-elastic-product", "Elasticsearch")];
 const VERSION: &str = "8.17.0";
 
 pub fn routes(mut router: DescribedRouter) -> DescribedRouter {
-    let write = Policy {
-        kind: Kind::Write,
-        refuse,
-    };
+    let write = Policy::new(Kind::Write, refuse);
     for method in [Method::POST, Method::PUT] {
         router = router.route(method.clone(), "/_bulk", write, handle, about);
         // The web UI's `/trace/{id}` outranks `/{index}/_bulk`.
@@ -52,10 +49,7 @@ pub fn routes(mut router: DescribedRouter) -> DescribedRouter {
             });
         }
     }
-    let look = Policy {
-        kind: Kind::Control(&[Scope::Write]),
-        refuse,
-    };
+    let look = Policy::new(Kind::Control(&[Scope::Write]), refuse);
     // The root is the web UI's. A shipper that must ask there is given `/elasticsearch` as its address, and
     // its `/elasticsearch/_bulk` is that of an index.
     let paths = [

@@ -31,9 +31,12 @@ struct Stream<'r> {
     values: &'r RawValue,
 }
 
-pub fn decode(request: &[u8], intake: &mut Intake) -> Result<(), WriteError> {
+pub fn decode(request: &[u8], intake: &mut Intake, keeps_lines: bool) -> Result<(), WriteError> {
     intake.hold_buffers(request.len() + mended_bytes(request))?;
-    let (request, mut streams) = (String::from_utf8_lossy(request), Streams::new(intake));
+    let (request, mut streams) = (
+        String::from_utf8_lossy(request),
+        Streams::new(intake, keeps_lines),
+    );
     let push: Push = serde_json::from_str(&request).map_err(malformed)?;
     for_each(push.streams, |stream| {
         let Stream { stream, values } = serde_json::from_str(stream.get()).map_err(malformed)?;

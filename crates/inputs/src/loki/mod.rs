@@ -11,6 +11,7 @@ use axum::{
 use bytes::Bytes;
 use http::{HeaderMap, StatusCode};
 use serde_json::{Map, Value, json};
+use stratum_catalog::Level;
 use stratum_http::{Node, access::Principal, failure::Failure, openapi::Operation};
 use stratum_ingest::Intake;
 use stratum_model::Signal;
@@ -39,12 +40,14 @@ pub fn about(it: &mut Operation) {
 pub async fn handle(State(node): State<Node>, principal: Principal, request: Request) -> Response {
     let (head, body) = request.into_parts();
     let is_json = export::media_type(&head.headers) == "application/json";
+    let of_level = node.clone();
     let decoder = move |body: Bytes, intake: &mut Intake| {
+        let keeps_lines = (of_level.catalog()).is_ok_and(|it| it.level() >= Level::PUSHED_LINES);
         if is_json {
-            json::decode(&body, intake)?;
+            json::decode(&body, intake, keeps_lines)?;
         } else {
             let message = unsnap(&body, |bytes| intake.hold_buffers(body.len() + bytes))?;
-            protobuf::decode(&message, &mut Streams::new(intake))?;
+            protobuf::decode(&message, &mut Streams::new(intake, keeps_lines))?;
         }
         Ok(intake.has_rows())
     };

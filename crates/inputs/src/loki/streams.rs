@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use stratum_ingest::{Intake, Sent, WriteError};
 use stratum_logparse::{Message, TraceIds, rename_taken_keys};
+use stratum_logql::stored::{PUSHED_KEYS, PUSHED_LINE, pushed_keys};
 use stratum_model::{Attributes, Level, Log, Nanos, Rejection, TraceId, Value, attribute};
 
 use crate::{
@@ -33,11 +34,14 @@ pub struct Entry<'a> {
 
 pub struct Streams<'i> {
     writer: Writer<'i>,
+    /// Whether the store's level allows what LogQL needs: see [`stratum_logql::stored`].
+    keeps_lines: bool,
     /// What the current stream's labels say.
     labels: Stated,
     service_name: Option<String>,
     likely_service: Option<String>,
     host: Option<String>,
+    has_host_name: bool,
     level: Option<String>,
     ids: TraceIds,
     label_bytes: usize,
@@ -45,13 +49,15 @@ pub struct Streams<'i> {
 }
 
 impl<'i> Streams<'i> {
-    pub fn new(intake: &'i mut Intake) -> Self {
+    pub fn new(intake: &'i mut Intake, keeps_lines: bool) -> Self {
         Self {
             writer: Writer::new(intake),
+            keeps_lines,
             labels: Stated::default(),
             service_name: None,
             likely_service: None,
             host: None,
+            has_host_name: false,
             level: None,
             ids: TraceIds::default(),
             label_bytes: 0,
@@ -74,6 +80,7 @@ impl<'i> Streams<'i> {
         self.service_name = first_of(&labels, &["service_name", "service.name"]);
         self.likely_service = first_of(&labels, &SERVICE_LABELS);
         self.host = first_of(&labels, &HOST_LABELS);
+        self.has_host_name = first_of(&labels, &["host.name"]).is_some();
         self.level = level_of(&labels);
         self.ids = TraceIds::default();
         self.ids.offer_attributes(&labels);
@@ -160,6 +167,18 @@ impl<'i> Streams<'i> {
             .iter()
             .map(|(key, value)| (key.to_string(), value.to_text().into()));
         content.attributes.extend(pairs);
+        if self.keeps_lines {
+            let attributes = &mut content.attributes;
+            rename_taken_keys(attributes, |key, _| {
+                [PUSHED_KEYS, PUSHED_LINE].contains(&key)
+            });
+            let of_metadata = &attributes[attributes.len() - metadata.len()..];
+            let keys = pushed_keys(of_metadata.iter().map(|it| &*it.0), self.has_host_name);
+            attributes.push((PUSHED_KEYS.into(), keys.into()));
+            if record.body != line {
+                attributes.push((PUSHED_LINE.into(), line.as_ref().into()));
+            }
+        }
         let sent = Log {
             time,
             body: Value::Text(line),

@@ -36,16 +36,13 @@ use crate::{
 
 /// For a call whose refusals are gRPC's.
 pub fn policy(kind: Kind) -> Policy {
-    Policy {
-        kind,
-        refuse: |mut failure, request| {
-            // A forwarder keeps its records only if it is told to retry, and its key can be mended.
-            if matches!(failure.status.as_u16(), 401 | 403) {
-                failure.retryable |= decode::Options::of(request).is_acknowledged;
-            }
-            refuse(failure)
-        },
-    }
+    Policy::new(kind, |mut failure, request| {
+        // A forwarder keeps its records only if it is told to retry, and its key can be mended.
+        if matches!(failure.status.as_u16(), 401 | 403) {
+            failure.retryable |= decode::Options::of(request).is_acknowledged;
+        }
+        refuse(failure)
+    })
 }
 
 pub async fn call(

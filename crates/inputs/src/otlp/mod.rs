@@ -33,15 +33,14 @@ pub fn handler() -> MethodRouter<Node> {
 
 /// Adds the exports, over HTTP and gRPC.
 pub fn routes(router: DescribedRouter) -> DescribedRouter {
-    let over_http = Policy {
-        kind: Kind::Write,
-        refuse: http::refuse,
-    };
+    let over_http = Policy::new(Kind::Write, http::refuse);
     let post = |router: DescribedRouter, path, signal: Signal, about| {
         let handler = http::handle.layer(Extension(signal));
         router.route(Method::POST, path, over_http, handler, about)
     };
     let router = post(router, "/v1/logs", Signal::Logs, http::about_logs);
+    // Where Loki takes OTLP.
+    let router = post(router, "/otlp/v1/logs", Signal::Logs, http::about_logs);
     let router = post(router, http::LINES_PATH, Signal::Logs, http::about_lines);
     let call = |signal: Signal| grpc::call.layer(Extension(signal));
     post(router, "/v1/traces", Signal::Spans, http::about_spans)

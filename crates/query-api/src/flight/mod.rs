@@ -32,10 +32,9 @@ const REQUEST_BYTES_MAX: usize = 512 << 10;
 
 /// Adds all of Flight's calls.
 pub fn routes(router: DescribedRouter) -> DescribedRouter {
-    let policy = Policy {
-        kind: Kind::Query(Delivery::Whole),
-        refuse: |failure, _| grpc::refuse(failure),
-    };
+    let policy = Policy::new(Kind::Query(Delivery::Whole), |failure, _| {
+        grpc::refuse(failure)
+    });
     router.grpc(
         "/arrow.flight.protocol.FlightService/{method}",
         policy,

@@ -22,10 +22,10 @@ use schemars::JsonSchema;
 use serde::{Serialize, de::DeserializeOwned};
 use stratum_catalog::Catalog;
 use stratum_http::{access::policy::Delivery, failure::Failure};
-use stratum_memory::Meter;
 use stratum_model::{Expiry, Nanos, Signal, SnapshotNumber, TimeRange};
 use stratum_plan::{Fixed, Output, Predicate, ScanRequest};
 use stratum_query::{Answer, Pick, QueryError, QueryOptions, Stats, Table, Watch};
+pub use stratum_query_http::on_own_thread;
 use stratum_query_http::{Queries, reply_budget::JsonReply};
 use stratum_search::{Mistake, PossibleList, Search, Steps, TIME_STEPS_MAX, format_time};
 use tokio::time::Instant;
@@ -520,15 +520,6 @@ impl Scans for SearchContext {
             .await?;
         self.account_for(answer)
     }
-}
-
-/// Runs long work as part of the calling request. It is charged for its memory, and ends at its next
-/// checkpoint once the request has.
-pub async fn on_own_thread<T: Send + 'static>(
-    work: impl FnOnce() -> T + Send + 'static,
-) -> Result<T, QueryError> {
-    let meter = Meter::current().expect("every request runs under a meter");
-    Ok(tokio::task::spawn_blocking(move || meter.run(work)).await??)
 }
 
 /// The engine may hand over text as views or dictionaries, and counts as any integer.

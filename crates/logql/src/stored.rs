@@ -1,0 +1,168 @@
+//! The line and the labels of a stored log.
+//!
+//! | in LogQL | in a row |
+//! |---|---|
+//! | the line | [`PUSHED_LINE`], or else the body |
+//! | stream labels | the resource's values that are not empty, and the service as `service_name` |
+//! | structured metadata | the attributes, the ids and the scope, and the level as `detected_level` |
+//!
+//! A log that came by Loki's route also has attributes, ids and a host that were read from its line. They would be
+//! no labels in Loki, so [`PUSHED_KEYS`] lists those that were sent.
+//!
+//! A key becomes a name by [`label_name`], so several keys can give one name. Then its first [spelling](spellings)
+//! wins, or else the least key.
+
+use std::{borrow::Cow, collections::BTreeSet};
+
+use itertools::Itertools;
+use stratum_format::{AttributeMap, Column, Fixed};
+
+use crate::entry::{Category, EXTRACTED, Entry, label_name};
+
+/// The attribute that has a pushed line, unless the body is that line.
+pub const PUSHED_LINE: &str = "stratum.pushed_line";
+/// The attribute that marks a pushed log. Its value is made by [`pushed_keys`].
+pub const PUSHED_KEYS: &str = "stratum.pushed_keys";
+/// Is among those if the stream has the label `host.name`, which a node may also add by itself.
+pub const PUSHED_HOST: &str = "@host.name";
+
+pub const SERVICE_NAME: &str = "service_name";
+pub const DETECTED_LEVEL: &str = "detected_level";
+/// The `detected_level` of a log that has no level.
+pub const UNKNOWN_LEVEL: &str = "unknown";
+/// The columns that are metadata under their own names, in a log that was not pushed.
+pub const METADATA_COLUMNS: [Fixed; 6] = [
+    Fixed::TraceId,
+    Fixed::SpanId,
+    Fixed::SeverityText,
+    Fixed::SeverityNumber,
+    Fixed::ScopeName,
+    Fixed::ScopeVersion,
+];
+
+/// The `keys` of an entry's structured metadata, with commas between them.
+pub fn pushed_keys<'a>(keys: impl Iterator<Item = &'a str>, has_host_name: bool) -> String {
+    let listed = keys.sorted().dedup().map(listed_key);
+    listed
+        .chain(has_host_name.then_some(PUSHED_HOST.into()))
+        .join(",")
+}
+
+/// A key as [`pushed_keys`] lists it.
+pub fn listed_key(key: &str) -> Cow<'_, str> {
+    match key.contains(['%', ',', '@']) {
+        true => (key
+            .replace('%', "%25")
+            .replace(',', "%2C")
+            .replace('@', "%40"))
+        .into(),
+        false => key.into(),
+    }
+}
+
+/// Whether only the key that is written so gives this name. Other keys do not give the names that Loki and
+/// Grafana make for themselves.
+pub fn has_one_spelling(name: &str) -> bool {
+    !name.contains('_')
+        || name.starts_with("__")
+        || [SERVICE_NAME, DETECTED_LEVEL, "trace_id", "span_id"].contains(&name)
+}
+
+/// The usual keys for a name: itself, and the same with dots.
+pub fn spellings(name: &str) -> Vec<String> {
+    let dotted = (!has_one_spelling(name)).then(|| name.replace('_', "."));
+    [name.to_owned()].into_iter().chain(dotted).collect()
+}
+
+/// What some columns of one row have.
+#[derive(Default, PartialEq)]
+pub(crate) struct Cells<'a> {
+    fixed: Vec<(Fixed, &'a str)>,
+    resource: Vec<(&'a str, &'a str)>,
+    attributes: Vec<(&'a str, &'a str)>,
+}
+
+impl<'a> Cells<'a> {
+    pub fn clear(&mut self) {
+        self.fixed.clear();
+        self.resource.clear();
+        self.attributes.clear();
+    }
+
+    /// `column` is not a whole map.
+    pub fn add(&mut self, column: &'a Column, text: &'a str) {
+        match column {
+            Column::Fixed(column) => self.fixed.push((*column, text)),
+            Column::Attribute(map, key) => self.add_pair(*map, key, text),
+            Column::Whole(_) => unreachable!("a map is added pair by pair"),
+        }
+    }
+
+    pub fn add_pair(&mut self, map: AttributeMap, key: &'a str, text: &'a str) {
+        match map {
+            AttributeMap::Resource if key == "host.name" => self.fixed.push((Fixed::Host, text)),
+            AttributeMap::Resource => self.resource.push((key, text)),
+            AttributeMap::Attributes => self.attributes.push((key, text)),
+        }
+    }
+
+    /// It has only the labels with these `names`, if any are given.
+    pub fn entry(&self, names: Option<&BTreeSet<String>>) -> Entry<'a> {
+        let fixed = |column| Some(self.fixed.iter().find(|it| it.0 == column)?.1);
+        let attribute = |key| Some(self.attributes.iter().find(|it| it.0 == key)?.1);
+        let pushed = attribute(PUSHED_KEYS).map(|it| BTreeSet::from_iter(it.split(',')));
+        let was_sent = |listed: &str| pushed.as_ref().is_none_or(|it| it.contains(listed));
+
+        let mut entry = Entry::default();
+        let line = attribute(PUSHED_LINE).or(fixed(Fixed::Body));
+        entry.line = line.unwrap_or_default().into();
+
+        let host = fixed(Fixed::Host).filter(|_| was_sent(PUSHED_HOST));
+        let resource = (self.resource.iter().copied()).chain(host.map(|it| ("host.name", it)));
+        let stream = named(
+            resource.filter(|it| !it.1.is_empty() && it.0 != SERVICE_NAME),
+            names,
+        );
+        let service = fixed(Fixed::Service).filter(|it| !it.is_empty());
+        for (name, value) in stream.chain(service.map(|it| (SERVICE_NAME.into(), it))) {
+            (entry.labels).insert(name, (Category::Stream, value.into()));
+        }
+
+        let attributes = (self.attributes.iter().copied()).filter(|it| {
+            ![PUSHED_LINE, PUSHED_KEYS].contains(&it.0) && was_sent(&listed_key(it.0))
+        });
+        let columns = METADATA_COLUMNS.into_iter().filter(|_| pushed.is_none());
+        let columns = columns.filter_map(|it| Some((it.name().into(), fixed(it)?)));
+        for (mut name, value) in named(attributes, names).chain(columns) {
+            if (entry.labels.get(&name)).is_some_and(|it| it.0 == Category::Stream) {
+                name += EXTRACTED;
+            }
+            (entry.labels.entry(name)).or_insert((Category::Metadata, value.into()));
+        }
+        let level = fixed(Fixed::Level).map_or(UNKNOWN_LEVEL.into(), |it| it.to_lowercase().into());
+        (entry.labels).insert(DETECTED_LEVEL.into(), (Category::Metadata, level));
+        entry
+    }
+}
+
+/// Each name once, with the value of the key that wins it.
+fn named<'a>(
+    pairs: impl Iterator<Item = (&'a str, &'a str)>,
+    names: Option<&BTreeSet<String>>,
+) -> impl Iterator<Item = (Cow<'a, str>, &'a str)> {
+    let ranked = pairs.filter_map(|(key, value)| {
+        let name = label_name(key);
+        let is_label = !name.is_empty()
+            && name != DETECTED_LEVEL
+            && (name == key || !has_one_spelling(&name))
+            && names.is_none_or(|it| it.contains(&*name));
+        let is_dotted = || {
+            key.bytes()
+                .eq(name.bytes().map(|it| if it == b'_' { b'.' } else { it }))
+        };
+        let rank = is_label.then(|| (name != key, !is_dotted(), key))?;
+        Some((name, rank, value))
+    });
+    let winners = ranked.sorted().dedup_by(|one, other| one.0 == other.0);
+    winners.map(|(name, _, value)| (name, value))
+}
