@@ -6,6 +6,7 @@ ARCHIVE := stratum-$(VERSION)-$(shell uname -sm | tr 'A-Z ' 'a-z-')
 REQUIREMENTS := crates/stratum/tests/e2e/python/requirements.txt
 AZURITE := crates/stratum/tests/e2e/stores/node_modules/.package-lock.json
 NODE_SDK := crates/stratum/tests/e2e/sdks/node_modules/.package-lock.json
+LOKI_CLIENTS := crates/stratum/tests/e2e/loki/node_modules/.package-lock.json
 GO_MODULES := crates/stratum/tests/e2e/go
 GO_VERSION := $(shell sed -n 's/^go //p' $(GO_MODULES)/*/go.mod | sort -V | tail -n 1)
 UI := web/dist/ui/index.html
@@ -158,7 +159,7 @@ linters: toolchain
 		|| $(call missing,rustfmt and clippy for this Rust toolchain)
 
 # Other people's programs, which the end-to-end tests use as clients and references.
-tools: go .venv/installed $(NODE_SDK) $(AZURITE) .tools/collector .tools/jaeger .tools/telemetrygen .tools/promtool .tools/rsyslog .tools/alertmanager
+tools: go .venv/installed $(NODE_SDK) $(LOKI_CLIENTS) $(AZURITE) .tools/collector .tools/jaeger .tools/telemetrygen .tools/promtool .tools/rsyslog .tools/alertmanager
 
 # Unpacked rather than installed, since installing Debian's package starts a server.
 .tools/promtool:

@@ -25,6 +25,7 @@ mod go;
 mod homes;
 mod identities;
 mod jaeger;
+mod loki;
 mod memory;
 mod month;
 mod operation;

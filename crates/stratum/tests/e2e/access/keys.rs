@@ -17,7 +17,8 @@ fn is_for_writers(path: &str) -> bool {
     let starts = [
         "/v1/",
         "/api/v1/lines",
-        "/loki/",
+        "/loki/api/v1/push",
+        "/otlp/",
         "/elasticsearch",
         "/_",
         "/index/_bulk",

@@ -20,6 +20,9 @@ const EVERY_SCOPE: &str = "read,write,edit,purge,admin,metrics";
 enum Duty {
     /// With this query string and body it tells others of the other service, and not them.
     Hides(&'static str, Value),
+    /// With this query string, which selects only the other service, it tells others more than it tells them.
+    /// They get this.
+    Counts(&'static str, &'static str),
     /// It tells of no service. The description's example is answered.
     Answers,
     /// The example gets a 403.
@@ -64,6 +67,19 @@ fn duty(method: &str, path: &str) -> Duty {
             | "alerts"
             | "usage",
         ) => hides(Value::Null),
+        (_, "/loki/api/v1/query_range" | "/loki/api/v1/index/volume") => {
+            Duty::Hides("query={service_name=~`.%2B`}", Value::Null)
+        }
+        (_, "/loki/api/v1/query") => {
+            Duty::Hides("query=rate({service_name=~`.%2B`}[1h])", Value::Null)
+        }
+        (_, "/loki/api/v1/series" | "/loki/api/v1/label/{name}/values") => hides(Value::Null),
+        (_, "/loki/api/v1/labels") => {
+            Duty::Counts("query={service_name=`%73ecret-db`}", r#""data":[]"#)
+        }
+        (_, "/loki/api/v1/index/stats") => {
+            Duty::Counts("query={service_name=`%73ecret-db`}", r#""entries":0,"#)
+        }
         ("get", saved) if saved.starts_with("saved/") => hides(Value::Null),
         (_, saved) if saved.starts_with("saved/") => Duty::Refuses,
         // Their numbers are checked apart.
@@ -85,6 +101,7 @@ fn duty(method: &str, path: &str) -> Duty {
         (
             _,
             "/v1/logs"
+            | "/otlp/v1/logs"
             | "lines"
             | "/_bulk"
             | "/trace/_bulk"
@@ -214,6 +231,7 @@ async fn every_route_keeps_to_the_limit() {
                 let path = (path
                     .replace("{id}", &format!("{TRACE:x}"))
                     .replace("{service}", "%73ecret-db"))
+                .replace("label/{name}", "label/service_name")
                 .replace("{name}", "errors")
                 .replace("{index}", "shop");
                 let (http, request) = client
@@ -227,13 +245,20 @@ async fn every_route_keeps_to_the_limit() {
             };
             let duty = duty(method, path);
             let (status, told) = if let Duty::Hides(query, body) = &duty {
-                let body = body
-                    .to_string()
+                let body = (Some(body).filter(|it| !it.is_null()))
+                    .map_or(String::new(), Value::to_string)
                     .replace("\"FIRST\"", &first)
                     .replace("INCIDENT", &rfc3339(incident));
                 let control = ask(&unlimited, query, "application/json", body.clone()).await;
                 assert!(control.1.contains(MARK), "{method} {path}: {control:?}");
                 ask(&limited, query, "application/json", body).await
+            } else if let Duty::Counts(query, nothing) = duty {
+                let control = ask(&unlimited, query, "text/plain", String::new()).await;
+                let own = ask(&limited, query, "text/plain", String::new()).await;
+                let is_hidden =
+                    control.0 == 200 && !control.1.contains(nothing) && own.1.contains(nothing);
+                assert!(is_hidden, "{method} {path}: {control:?} {own:?}");
+                own
             } else {
                 let mut contents = operation["requestBody"]["content"]
                     .as_object()
@@ -252,7 +277,7 @@ async fn every_route_keeps_to_the_limit() {
             };
             let expected: &[u16] = match duty {
                 Duty::Hides(..) if path.ends_with("{name}") => &[404],
-                Duty::Hides(..) => &[200],
+                Duty::Hides(..) | Duty::Counts(..) => &[200],
                 Duty::Answers => &[200, 204],
                 Duty::Refuses => &[403],
             };
