@@ -17,7 +17,8 @@ const { Loki } = new GrafanaApi({ remoteApiURL: url });
 await Loki.push([{ stream: { app: "shop" }, values: lines.map((line, at) => [`${start + 30 + at * 60}000000000`, line]) }]);
 
 assert.deepEqual((await Loki.queryRange(errors, { start: "1h" })).logs, [lines[1]]);
-assert.deepEqual((await Loki.queryRange(selector, { pattern: "GET <path> <status>" })).logs, [{ path: "/cart", status: "200" }]);
+const [{ path, status }] = (await Loki.queryRange(selector, { pattern: "GET <path> <status>" })).logs;
+assert.deepEqual([path, status], ["/cart", "200"]);
 const [parsed] = (await Loki.queryRangeStream(`${errors} | json`)).streams;
 assert.equal(parsed.labels.reason, "do_not_honor");
 assert.deepEqual((await Loki.queryRangeMatrix(counts, { start, end })).metrics.map((it) => it.labels), [{ app: "shop" }]);

@@ -4,7 +4,8 @@ use serde_json::json;
 
 use super::{MINUTE, data, earlier, lines, push, request, vector};
 use crate::{
-    bed::{Bed, eventually, forgetful_node},
+    bed::{BINARY, Bed, eventually, forgetful_node, node},
+    operation::upgrading::{old_binary, upgrade},
     records::SECOND,
     removal::{SECRETS, call, places_with_the_secret, until_purge_is},
 };
@@ -161,4 +162,44 @@ async fn windows_have_their_ends_and_not_their_starts_once_rows_are_summarized()
     let points = reply["data"]["result"][0]["values"].as_array().unwrap();
     let counts = Vec::from_iter(points.iter().map(|it| it[1].as_str().unwrap()));
     assert_eq!(counts.join(" "), "1 61 120 120 120 120 120 120 120 120 119");
+}
+
+#[tokio::test]
+async fn a_retry_is_known_across_the_upgrade_and_an_older_log_has_its_message_for_a_line() {
+    let Some(old) = old_binary() else { return };
+    let mut bed = Bed::stopped([node("all").flag("fan-out-above", "0")]);
+    bed.cluster.nodes[0].binary = old;
+    bed.cluster.start_stopped().await.unwrap();
+    let (time, line) = (earlier(), r#"{"msg":"paid","cents":5}"#);
+    let send = async |bed: &Bed, node, app: &str| {
+        let values = (1..=20).map(|it| json!([time + it * 11_111, line]));
+        push(bed.client(node), json!({ "app": app }), values.collect()).await;
+    };
+    send(&bed, 0, "old").await;
+    bed.cluster
+        .add(node("all").flag("fan-out-above", "0"))
+        .unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    send(&bed, 1, "old").await;
+    send(&bed, 1, "mixed").await;
+    // The old node cannot run the stages, which costs only time.
+    let bytes = r#"sum by (app) (bytes_over_time({app=~".+"} | cents="5" [2h]))"#;
+    let expected = json!([[{ "app": "mixed" }, "80"], [{ "app": "old" }, "80"]]);
+    assert_eq!(vector(bed.client(1), bytes).await, expected);
+
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    bed.cluster.nodes[0].binary = BINARY.into();
+    bed.cluster.start_stopped().await.unwrap();
+    eventually(
+        "it is upgraded",
+        async || upgrade(&bed.cluster).await,
+        |it| it.0,
+    )
+    .await;
+    for app in ["old", "mixed", "new"] {
+        send(&bed, 0, app).await;
+    }
+    assert_eq!(bed.count("logs").await, 60);
+    assert_eq!(lines(bed.client(0), r#"{app="old"}"#).await, ["paid"; 20]);
+    assert_eq!(lines(bed.client(0), r#"{app="new"}"#).await, [line; 20]);
 }

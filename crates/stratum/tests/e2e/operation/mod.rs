@@ -6,5 +6,5 @@ mod logs;
 mod older_tokens;
 pub mod samples;
 pub mod starting;
-mod upgrading;
+pub mod upgrading;
 pub mod verify;

@@ -95,7 +95,7 @@ impl Load {
 }
 
 /// The last release, which CI may not have.
-fn old_binary() -> Option<PathBuf> {
+pub fn old_binary() -> Option<PathBuf> {
     real_data::path_or_skip("STRATUM_OLD_BIN", "")
 }
 
