@@ -139,7 +139,7 @@ async fn what_grafana_sends_by_itself_is_answered() {
     );
 
     let [start, end] = [time, time + 2 * MINUTE].map(|it| it.to_string());
-    let ask = async |query| {
+    let ask = async |query: &str| {
         let parameters = [
             ("query", query),
             ("start", &start),

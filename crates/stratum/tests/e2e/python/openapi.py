@@ -42,7 +42,7 @@ for path, method, operation in operations:
         Draft202012Validator(body["schema"]).validate(body["example"])
     query = {name: example for name, example in examples.items() if f"{{{name}}}" not in path}
     payload = {"json" if media_type == JSON else "data": body.get("example")}
-    answer = requests.request(method, url + path.format(**examples), params=query, **payload)
+    answer = requests.request(method, url + path.format(**examples), params=query, headers={"Content-Type": media_type}, **payload)
     assert answer.status_code in (200, 204), answer.text
     described = operation["responses"][str(answer.status_code)]
     if "content" in described:
