@@ -143,6 +143,7 @@ These eight, in order, explain why Stratum has its shape.
 | files | subject |
 |---|---|
 | [search-language.md](search-language.md), [web-ui.md](web-ui.md) | what people type and see |
+| [loki-queries.md](loki-queries.md) | what is kept of a pushed line, where LogQL's stages run, and why its windows cost a second request |
 | [members.md](members.md), [two-readings.md](two-readings.md) | members of lists and maps without losing the shortcuts; when only the rows can tell what a search means |
 | [invariants-of-queries.md](invariants-of-queries.md) | each row counted once, and no query without a principal, as an assertion and a type |
 | [habits-in-searches.md](habits-in-searches.md), [spans-without-an-end.md](spans-without-an-end.md) | LogQL, ids, numbers and times as people type them; a duration that is unknown |
