@@ -189,7 +189,7 @@ fn no_part_of_a_query_panics() {
     let cuts = Vec::from_iter(query.char_indices().map(|it| it.0));
     for (start, end) in cuts
         .iter()
-        .tuple_combinations()
+        .tuple_combinations::<(_, _)>()
         .filter(|it| it.1 - it.0 < 12)
     {
         let _ = parse(
@@ -263,7 +263,7 @@ fn source_of(query: &str) -> &'static str {
     );
     let requests = plan.unwrap().requests;
     requests.iter().for_each(|it| it.check().unwrap());
-    let sources = Sources::choose(&requests[0], Default::default(), |_| 0.0);
+    let sources = Sources::choose(&requests[0], Default::default(), |_| 0.0, |_| true);
     match (sources.rollups, sources.summaries) {
         (Some(_), _) => "rollups",
         (_, Some(_)) => "summaries",
