@@ -21,7 +21,7 @@ A *sentence* is a body's words as numbers, without what its template masks. Of 1
 | words and separators apart | 15.5 | 250 |
 | two bytes for each pair of a word and its separator | 14.6, and the table of pairs | 170 |
 
-Level 3 saves up to a byte, for half as much time again. The simplest was kept.
+zstd at level 3 saves up to a byte, for half as much time again. The simplest was kept.
 
 **What it gains.** The home's work on words falls by 63% (m). That is about 0.9 cores of 24, and 25 ms of each exact query's wait for the newest file (c, from 1.1 µs a log in an optimized build).
 

@@ -48,7 +48,7 @@ A large file gets no field whose values do not repeat and take over 4 stored byt
 Blocks are in order of time, so a service's rows are scattered. The footer already says where the file has them, so a block keeps the inverse of its order: 2 bytes a row. Each further test then visits only the rows that are left, if those are under a sixteenth.
 For words that needs the reverse of the list of rows, and a skip after every 64 postings: about 3 bytes a row.
 
-Microseconds for one block of 52,000 logs, with cold caches, the median of five (m, opt-level 1). The first column includes comparing the service's code, which that build makes too slow: about 200 of them.
+Microseconds for one block of 52,000 logs, with cold caches, the median of five (m, opt-level 1). The first column emulates the old way, and flatters the gain: it includes the look-up in the footer, and a comparison of the service's code that this build makes far too slow. Those are some 200 µs of it (g).
 
 | | all rows | a service with 11% of them | with 0.35% | with 0.02% |
 |---|--:|--:|--:|--:|
