@@ -26,13 +26,25 @@ pub fn shrink_thresholds(seed: u64) {
 pub struct Threshold<T = usize> {
     value: T,
     declared_at: &'static Location<'static>,
+    always_shrinks: bool,
 }
 
 impl<T: Copy + TryInto<u64> + TryFrom<u64>> Threshold<T> {
     #[track_caller]
     pub const fn new(value: T) -> Self {
         let declared_at = Location::caller();
-        Self { value, declared_at }
+        Self {
+            value,
+            declared_at,
+            always_shrinks: false,
+        }
+    }
+
+    /// One that is tiny with every seed, since a whole method would otherwise go untested in half the runs.
+    #[must_use]
+    pub const fn always_shrinking(mut self) -> Self {
+        self.always_shrinks = true;
+        self
     }
 
     #[inline]
@@ -50,6 +62,8 @@ impl<T: Copy + TryInto<u64> + TryFrom<u64>> Threshold<T> {
             .to_be_bytes();
         let value: u64 = self.value.try_into().ok()?;
         let shrunk = (value as f64).powf(f64::from(digits) / 510.0).round();
-        T::try_from(shrunk as u64).ok().filter(|_| coin < 128)
+        T::try_from(shrunk as u64)
+            .ok()
+            .filter(|_| coin < 128 || self.always_shrinks)
     }
 }

@@ -25,7 +25,7 @@ use super::{
 /// Today included, so that "the last seven days" begins in one.
 const DAYS_KEPT: Nanos = 8;
 /// With fewer, the rows of an edge are scanned in a few tens of milliseconds.
-const ROWS_PER_MINUTE_MIN: Threshold<u64> = Threshold::new(600_000);
+const ROWS_PER_MINUTE_MIN: Threshold<u64> = Threshold::new(600_000).always_shrinking();
 const SPARSE_INPUTS: usize = 4;
 
 fn is_kept(time: Nanos, now: Nanos) -> bool {

@@ -52,6 +52,11 @@ impl TimelinePlan {
         })
     }
 
+    /// Whether a row passes only if it has one of the phrases, or a value that is sought.
+    pub fn needs_something_sought(&self) -> bool {
+        !self.shapes.passes_without_terms()
+    }
+
     /// The times between a cut and the next.
     pub fn part(&self, number: usize) -> TimeRange {
         TimeRange {

@@ -33,6 +33,7 @@ pub struct Classes {
     /// The values that classes refer to. The first is NULL.
     values: Vec<FieldValue>,
     width: usize,
+    has_anything_sought: bool,
 }
 
 pub(super) struct Dimension {
@@ -121,6 +122,7 @@ impl Question {
             reads: self.reads(),
             values: vec![FieldValue::Null],
             width: self.fields.len(),
+            has_anything_sought: false,
         };
         let mut take = |dimension: usize, count: usize| {
             let count = count * usize::from(!section.postings[dimension].0.is_empty());
@@ -129,6 +131,7 @@ impl Question {
         for (number, phrase) in self.phrases.iter().enumerate() {
             let words = words_of(phrase);
             let codes = templates_with(&words, take(CONTENTS, words.len()))?;
+            all.has_anything_sought |= !codes.is_empty();
             let codes = codes.into_iter().map(|it| (it, 1));
             all.dimensions[CONTENTS].split(section.code_count(CONTENTS), number, codes)?;
         }
@@ -150,6 +153,7 @@ impl Question {
                     } else {
                         new()
                     };
+                    all.has_anything_sought |= !is_other;
                     codes.extend(posted.codes().map(|it| (it, value)));
                     Ok(())
                 })?;
@@ -277,6 +281,11 @@ impl Dimension {
 }
 
 impl Classes {
+    /// False if no row has any of the phrases, or may have any of the values that are sought.
+    pub fn has_anything_sought(&self) -> bool {
+        self.has_anything_sought
+    }
+
     /// Whether the templates of a class of contents have a phrase. For spans, the class is the duration bucket.
     pub fn has_phrase(&self, class: u16, phrase: usize) -> bool {
         (self.dimensions[CONTENTS].traits(class)).any(|it| it.0 == phrase)

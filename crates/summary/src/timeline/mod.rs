@@ -26,6 +26,8 @@ mod footer;
 mod merge;
 mod pages;
 mod postings;
+#[cfg(test)]
+mod tests;
 
 pub use classes::{Classes, Question};
 pub(crate) use draft::{EncodedSection, Row, SectionDraft};

@@ -4,7 +4,10 @@
 //! is a block of its own, so a count reads only the codes that it tests, and the times only of the pages
 //! that a bound cuts.
 
-use std::ops::Range;
+use std::{
+    hash::{Hash, Hasher},
+    ops::Range,
+};
 
 use bytes::Bytes;
 use stratum_format::{
@@ -219,7 +222,7 @@ pub(super) fn bucket_count() -> usize {
 }
 
 /// Rows of one section that a query cannot tell apart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cell {
     label: u32,
     /// The number of the last cut that is not after their times.
@@ -228,7 +231,22 @@ pub struct Cell {
     pub classes: [u16; DIMENSIONS],
 }
 
+impl Hash for Cell {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        state.write_u128(self.order());
+    }
+}
+
 impl Cell {
+    /// A number by which the cells that differ only in their contents lie together, in the order of those.
+    #[inline]
+    pub fn order(self) -> u128 {
+        let [content, attributes, stream] = self.classes.map(u64::from);
+        let rest = u64::from(self.part) << 48 | stream << 32 | attributes << 16 | content;
+        u128::from(self.label) << 64 | u128::from(rest)
+    }
+
     /// Its number in the section.
     pub fn service(self) -> u32 {
         self.label >> 8
@@ -331,12 +349,20 @@ impl<'a> PageCounter<'a> {
         if self.combined.is_empty() {
             return cells.push((cell([0; DIMENSIONS]), rows.len() as u32));
         }
-        for &combined in &self.combined[rows] {
-            let count = &mut self.counts[combined as usize];
-            if *count == 0 {
-                self.touched.push(combined);
+        let combined = &self.combined[rows];
+        if let [lacking, having] = &mut self.counts[..] {
+            // As for one word. A sum takes many rows at once, where a counter waits for its last store.
+            *having = combined.iter().sum();
+            *lacking = combined.len() as u32 - *having;
+            (self.touched).extend((0..2).filter(|&it| self.counts[it as usize] > 0));
+        } else {
+            for &combined in combined {
+                let count = &mut self.counts[combined as usize];
+                if *count == 0 {
+                    self.touched.push(combined);
+                }
+                *count += 1;
             }
-            *count += 1;
         }
         let [_, attributes, streams] =
             (self.classes.dimensions.each_ref()).map(|it| it.class_count() as u32);

@@ -6,7 +6,7 @@ use super::*;
 use crate::protocol::{Change, Operation, OperationId, Request};
 
 #[tokio::test]
-async fn a_purge_waits_for_the_rollup_of_rows_that_expiry_took_first() {
+async fn a_purge_waits_for_the_rollup_of_rows_that_expiry_took_first_and_drops_their_timeline() {
     let new_store = Settings {
         grace: Duration::from_secs(1),
         ..Settings::default()
@@ -24,6 +24,12 @@ async fn a_purge_waits_for_the_rollup_of_rows_that_expiry_took_first() {
     (rollup.object.kind, tombstones.object.kind) = (Kind::Rollup, Kind::Tombstones);
     rollup.times = expired.hull(TimeRange::at(expired.max + 2 * HOUR)).into();
     tombstones.times = expired.into();
+    let timeline = Entry {
+        object: catalog
+            .new_object(&Tenant::default(), Kind::Timeline)
+            .unwrap(),
+        ..rollup.clone()
+    };
     catalog
         .swap(
             Vec::new(),
@@ -33,6 +39,7 @@ async fn a_purge_waits_for_the_rollup_of_rows_that_expiry_took_first() {
                     ..file
                 },
                 rollup,
+                timeline.clone(),
             ],
         )
         .await
@@ -44,6 +51,7 @@ async fn a_purge_waits_for_the_rollup_of_rows_that_expiry_took_first() {
         .unwrap();
     eventually(async || live(&catalog).await.is_empty()).await;
 
+    assert!(catalog.snapshot(None).await.unwrap().lists(&timeline));
     let removed = purge.with_purge_state(PurgeState::Removed);
     catalog
         .swap(vec![purge.into()], vec![removed])
@@ -55,6 +63,7 @@ async fn a_purge_waits_for_the_rollup_of_rows_that_expiry_took_first() {
         Vec::from_iter(rollups.map(|it| it.rederiving)),
         [Some(Rederiving::Outgoing)]
     );
+    assert!(!snapshot.lists(&timeline));
 }
 
 #[tokio::test]

@@ -58,12 +58,12 @@ pub(super) struct Shapes {
     pub services: Numbered<Arc<str>>,
     pub shapes: Numbered<Shape>,
     /// By shape.
-    pub rows: Vec<i64>,
+    rows: Vec<i64>,
     /// Likewise, if the output has percentiles. Kept beside the shapes, they need not be judged.
     pub durations: Option<PercentileStates>,
-    pub bodies: Numbered<Content>,
+    bodies: Numbered<Content>,
     /// Each has a value for each of the query's fields.
-    pub values: Numbered<Vec<FieldValue>>,
+    values: Numbered<Vec<FieldValue>>,
 }
 
 /// Values without repeats.

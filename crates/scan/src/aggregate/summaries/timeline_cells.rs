@@ -12,6 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use stratum_format::derived::Damage;
 use stratum_model::{Digest, Entry, Extent, Nanos, TimeRange};
+use stratum_plan::summaries::TimelinePlan;
 use stratum_summary::timeline::{
     Cell, Classes, MICROSECOND, Page, PageCounter, Question, Section, TimelineFooter,
 };
@@ -43,7 +44,8 @@ pub(super) struct SectionCells {
     footer: Arc<TimelineFooter>,
     number: usize,
     pub classes: Arc<Classes>,
-    pub cells: HashMap<Cell, u64>,
+    /// In their [order](Cell::order), each with its rows.
+    pub cells: Vec<(Cell, u64)>,
 }
 
 impl SectionCells {
@@ -58,6 +60,8 @@ pub(super) struct CellReader {
     question: Question,
     fingerprint: Digest,
     cuts: Vec<Nanos>,
+    /// Whether it leaves out the sections that have nothing that is sought, as most lack any one host.
+    needs_something_sought: bool,
 }
 
 /// What one section has in the cache, and what is to be fetched of it.
@@ -73,14 +77,30 @@ struct Wanted {
 }
 
 impl CellReader {
-    /// `cuts` are rising whole microseconds. It counts the rows between the first and the last.
-    pub fn new(scan: &Scan, question: Question, cuts: Vec<Nanos>) -> Arc<Self> {
+    /// For the rows that may pass in a `plan`'s times.
+    pub fn of_plan(scan: &Scan, plan: &TimelinePlan) -> Arc<Self> {
         Arc::new(Self {
             scan: scan.clone(),
-            fingerprint: Digest::of(&question),
-            question,
-            cuts,
+            question: plan.question.clone(),
+            fingerprint: Digest::of(&plan.question),
+            cuts: plan.cuts.clone(),
+            needs_something_sought: plan.needs_something_sought(),
         })
+    }
+
+    /// For all the rows of a `period`, by service and severity alone.
+    pub fn of_totals(scan: &Scan, period: TimeRange) -> Arc<Self> {
+        Arc::new(Self {
+            scan: scan.clone(),
+            question: Question::default(),
+            fingerprint: Digest::of(Question::default()),
+            cuts: vec![period.min, period.max.saturating_add(1)],
+            needs_something_sought: false,
+        })
+    }
+
+    fn rules_out(&self, classes: &Classes) -> bool {
+        self.needs_something_sought && !classes.has_anything_sought()
     }
 
     fn times(&self) -> TimeRange {
@@ -162,7 +182,7 @@ impl CellReader {
         page.extents(self.question.reads(), part.is_none())
     }
 
-    /// `None` if it has no page of the times.
+    /// `None` if it is known to have no wanted row.
     fn wanted(&self, entry: &Entry, footer: &TimelineFooter, number: usize) -> Option<Wanted> {
         let section = &footer.sections[number];
         let (mut cached, mut pages) = (Vec::new(), Vec::new());
@@ -179,10 +199,12 @@ impl CellReader {
                 None => pages.push((at, part)),
             }
         }
-        if cached.is_empty() && pages.is_empty() {
+        let classes: Option<Arc<Classes>> = self.cached(self.key(entry, number, None));
+        if cached.is_empty() && pages.is_empty()
+            || classes.as_ref().is_some_and(|it| self.rules_out(it))
+        {
             return None;
         }
-        let classes = self.cached(self.key(entry, number, None));
         let mut extents = match classes {
             Some(_) => Vec::new(),
             None => self.question.extents(section),
@@ -204,7 +226,7 @@ impl CellReader {
         &self,
         entry: &Entry,
         footer: Arc<TimelineFooter>,
-        wanted: Wanted,
+        mut wanted: Wanted,
         mut bytes: &[Bytes],
     ) -> Result<SectionCells> {
         let (number, counters) = (wanted.number, &self.scan.counters);
@@ -212,7 +234,7 @@ impl CellReader {
         let damaged = |it: Damage| QueryError::from(it.of(&entry.object));
         let too_many = || QueryError::TooLarge("a timeline has too many groups".to_owned());
         let mut take = |count: usize| bytes.split_off(..count).expect("each was fetched");
-        let classes = match wanted.classes {
+        let classes = match wanted.classes.take() {
             Some(classes) => classes,
             None => {
                 let blocks = take(self.question.extents(section).len());
@@ -221,6 +243,9 @@ impl CellReader {
                 self.keep(self.key(entry, number, None), classes)?
             }
         };
+        if self.rules_out(&classes) {
+            (wanted.cached, wanted.pages) = Default::default();
+        }
         counters.timeline_pages_from_cache.add(wanted.cached.len());
         counters.timeline_pages_read.add(wanted.pages.len());
 
@@ -246,11 +271,13 @@ impl CellReader {
             }
             permit.pause().await;
         }
+        let mut cells = Vec::from_iter(sums);
+        cells.sort_unstable_by_key(|it| it.0.order());
         Ok(SectionCells {
             footer: footer.clone(),
             number,
             classes: classes.clone(),
-            cells: sums,
+            cells,
         })
     }
 }

@@ -25,15 +25,15 @@ use stratum_plan::{
     Counter, Predicate, ScanRequest, Share,
     summaries::{SummaryPlan, Tile, TimelinePlan},
 };
-use stratum_summary::{
-    DurationBucket, Grouping, Interner, Resolution, Term, Truth, timeline::Question,
-};
+use stratum_summary::{Grouping, Interner, Label, Resolution, Term, Truth, timeline::Cell};
 
 use super::{
     SummaryScan,
     blocks::Counted,
+    classes::BucketClass,
     patterns::Content,
-    shapes::{Shape, Shapes},
+    shapes::{Numbered, Shapes},
+    sums::{Sum, Sums},
     timeline_cells::{CellReader, SectionCells},
 };
 use crate::{
@@ -99,7 +99,7 @@ impl Scan {
     ) -> States {
         let (scan, aggregation) = (self.clone(), aggregation.clone());
         produce(&self.query, |results| async move {
-            let counting = SummaryScan::new(&scan, &aggregation, plan.shapes.clone())?;
+            let counting = Arc::new(SummaryScan::new(&scan, &aggregation, plan.shapes.clone())?);
             let outcome = match counting.settle(&plan).await {
                 Err(QueryError::TooLarge(_) | QueryError::NoRoomToSpill) => None,
                 Err(error) => match error.excuse_damage() {
@@ -149,9 +149,9 @@ impl Scan {
 
 impl SummaryScan {
     /// `None` if timelines are of no use after all.
-    async fn settle(&self, plan: &TimelinePlan) -> Result<Option<Outcome>> {
+    async fn settle(self: &Arc<Self>, plan: &TimelinePlan) -> Result<Option<Outcome>> {
         let timelines = self.scan.timelines_in(plan.times).collect_vec();
-        let reader = CellReader::new(&self.scan, plan.question.clone(), plan.cuts.clone());
+        let reader = CellReader::of_plan(&self.scan, plan);
         let checks = periods_around(plan.times).map(|it| self.services_lacking(it));
         let (sections, lacking) = tokio::try_join!(reader.read(&timelines), try_join_all(checks))?;
         let Some(lacking) = lacking.into_iter().collect::<Option<Vec<_>>>() else {
@@ -159,18 +159,26 @@ impl SummaryScan {
         };
         let mut unsettled = BTreeSet::from_iter(lacking.iter().flat_map(|it| it.iter().cloned()));
 
-        let (_permit, memory) = (
-            self.scan.query.cpu_permit().await,
-            self.scan.query.reserve("shapes"),
-        );
-        let mut shapes = Shapes {
-            durations: self.plan.has_percentiles().then(Default::default),
-            ..Shapes::default()
+        let query = &self.scan.query;
+        let sum = |section: SectionCells| {
+            let this = self.clone();
+            query.account.run(async move {
+                let _permit = this.scan.query.cpu_permit().await;
+                Ok(this.sums_of(&section))
+            })
         };
-        for section in sections {
-            self.add_cells(plan, &section, &mut shapes);
+        let tasks = stream::iter(sections.into_iter().map(sum).collect_vec());
+        let mut each = tasks.buffer_unordered(query.resources.cores);
+        let (mut shapes, memory) = (Shapes::default(), query.reserve("shapes"));
+        shapes.durations = self.plan.has_percentiles().then(Default::default);
+        while let Some(sums) = each.try_next().await? {
+            shapes.add(&sums, &plan.cuts);
             memory.try_resize(shapes.memory_bytes())?;
         }
+        if let Some(durations) = &mut shapes.durations {
+            durations.merge(query, None).await?;
+        }
+        let _permit = query.cpu_permit().await;
         let (mut rows, verdicts) = self.judge_each(&shapes)?;
 
         // Only the first part and the last can reach beyond the times.
@@ -214,59 +222,71 @@ impl SummaryScan {
         Ok(Some((self.step(rows, Default::default())?.states, left)))
     }
 
-    fn add_cells(&self, plan: &TimelinePlan, counted: &SectionCells, all: &mut Shapes) {
+    /// As a segment would give them. Their classes of ticks are the plan's parts.
+    fn sums_of(&self, counted: &SectionCells) -> Sums {
         let (section, classes) = (counted.section(), &counted.classes);
         let buckets = (self.plan.reads_durations())
             .then(|| self.buckets.get_or_init(|| self.classify_buckets()));
-        // The number among all shapes' of each of the section's own, once it has been met.
-        let mut services = vec![None; section.service_count()];
-        let (mut bodies, mut values) = (Vec::new(), [Vec::new(), Vec::new()]);
-        let mut state = Vec::new();
-        for (&cell, &rows) in &counted.cells {
+        // `None` if no span of its bucket passes.
+        let bucket_of = |cell: Cell| match buckets {
+            Some(all) => (all
+                .examples
+                .get(all.classes[usize::from(cell.classes[0])] as usize))
+            .copied(),
+            None => Some(BucketClass::default()),
+        };
+        let shape_of = |cell: Cell| {
+            let mut shape = cell;
+            shape.classes[0] *= u16::from(buckets.is_none());
+            (shape, bucket_of(cell).map(|it| it.alike))
+        };
+        let mut sums = Sums::default();
+        let (mut streams, mut bodies, mut labels) = (
+            Numbered::default(),
+            Numbered::default(),
+            Numbered::default(),
+        );
+        for cells in counted
+            .cells
+            .chunk_by(|a, b| shape_of(a.0) == shape_of(b.0))
+        {
+            let (cell, Some(bucket)) = shape_of(cells[0].0) else {
+                continue;
+            };
             let ([content, attributes, stream], (severity, has_body)) =
                 (cell.classes, cell.severity());
-            let (mut own, mut alike, mut body) = (DurationBucket(0), DurationBucket(0), content);
-            if let Some(buckets) = buckets {
-                // No span of an unwanted bucket passes.
-                let class = buckets.classes[usize::from(content)] as usize;
-                let Some(example) = buckets.examples.get(class) else {
-                    continue;
-                };
-                (own, alike, body) = (example.own, example.alike, 0);
+            sums.rows.push(Sum {
+                stream: streams.number((cell.service(), stream)),
+                body: bodies.number((content, has_body)),
+                attributes: labels.number((severity, attributes)),
+                ticks: cell.part.into(),
+                bucket,
+                rows: cells.iter().map(|it| it.1 as i64).sum(),
+            });
+            if self.plan.has_percentiles() {
+                let own = |it: &(Cell, u64)| Some((Rounded::Bucket(bucket_of(it.0)?.own), it.1));
+                (sums.durations)
+                    .push_with(|state| write_state(cells.iter().filter_map(own), state));
             }
-            let body = known(
-                &mut bodies,
-                2 * usize::from(body) + usize::from(has_body),
-                || {
-                    let truth = |it| Truth::from(has_body.then(|| classes.has_phrase(body, it)));
-                    all.bodies.number(Content {
-                        searches: (0..self.plan.phrases.len()).map(truth).collect(),
-                        ..Content::default()
-                    })
-                },
-            );
-            let shape = Shape {
-                service: known(&mut services, cell.service() as usize, || {
-                    all.services.number(section.service(cell.service()).into())
-                }),
-                time: plan.cuts[usize::from(cell.part)],
-                severity,
-                bucket: alike,
-                body,
-                values: [(false, attributes), (true, stream)].map(|(of_streams, class)| {
-                    known(&mut values[usize::from(of_streams)], class.into(), || {
-                        all.values.number(classes.values(of_streams, class))
-                    })
-                }),
-            };
-            let number = all.shapes.number(shape) as usize;
-            all.rows.resize(all.shapes.values.len(), 0);
-            all.rows[number] += rows as i64;
-            if let Some(durations) = &mut all.durations {
-                state.clear();
-                write_state(std::iter::once((Rounded::Bucket(own), rows)), &mut state);
-                durations.push(number, &state);
+        }
+        let stream =
+            |(service, class)| (section.service(service).into(), classes.values(true, class));
+        let body = |(class, has_body): (u16, bool)| {
+            let truth = |it| Truth::from(has_body.then(|| classes.has_phrase(class, it)));
+            Content {
+                searches: (0..self.plan.phrases.len()).map(truth).collect(),
+                ..Content::default()
             }
+        };
+        let label = |(severity, class)| Label {
+            severity,
+            values: classes.values(false, class),
+        };
+        Sums {
+            streams: streams.values.into_iter().map(stream).collect(),
+            bodies: bodies.values.into_iter().map(body).collect(),
+            attributes: labels.values.into_iter().map(label).collect(),
+            ..sums
         }
     }
 
@@ -282,8 +302,7 @@ impl SummaryScan {
         let key = Digest::of(("lacking", period, names.sorted().collect_vec()));
         let compare = async {
             let memory = self.scan.query.reserve("the counts of terms");
-            let cuts = vec![period.min, period.max.saturating_add(1)];
-            let reader = CellReader::new(&self.scan, Question::default(), cuts);
+            let reader = CellReader::of_totals(&self.scan, period);
             let (Counted { counts, gaps }, sections) = tokio::try_join!(
                 self.read_terms(&totals, tile, &parts, Grouping::finest(None), &memory),
                 reader.read(&timelines)
@@ -304,7 +323,7 @@ impl SummaryScan {
                 add(label.service, label.severity, rows.sum());
             }
             for counted in &sections {
-                for (cell, &rows) in &counted.cells {
+                for &(cell, rows) in &counted.cells {
                     let service = counted.section().service(cell.service());
                     add(service, cell.severity().0, -(rows as i64));
                 }
@@ -319,11 +338,4 @@ impl SummaryScan {
         };
         Ok(self.scan.cached(key, compare).await?.0)
     }
-}
-
-/// The number at a place of a list, which is worked out the first time.
-#[inline]
-fn known(numbers: &mut Vec<Option<u32>>, at: usize, work_out: impl FnOnce() -> u32) -> u32 {
-    numbers.resize(numbers.len().max(at + 1), None);
-    *numbers[at].get_or_insert_with(work_out)
 }
