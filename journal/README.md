@@ -93,6 +93,7 @@ These eight, in order, explain why Stratum has its shape.
 | [attribute-names.md](attribute-names.md) | summaries of millions of attribute names |
 | [cheap-counts.md](cheap-counts.md) | what counts and percentiles cost, caches keyed by what is read, and the old edge of exact bounds |
 | [counts-by-object.md](counts-by-object.md), [segments-at-home.md](segments-at-home.md), [regexes-on-templates.md](regexes-on-templates.md) | terms cached by object; a busy service's counts on all nodes; a DFA over templates |
+| [timelines.md](timelines.md) | counting the edges of exact ranges from codes in order of time, and why those objects can simply be dropped |
 | [rows-by-counts.md](rows-by-counts.md) | finding the newest and the slowest rows through summaries |
 
 ## Running queries

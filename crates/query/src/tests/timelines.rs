@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use itertools::{Itertools, iproduct};
 use rand::{Rng, seq::IndexedRandom};
-use stratum_model::{Entry, Kind, Log, MINUTE, Nanos, Origin, SECOND, Signal, Tenant, TimeRange};
+use stratum_model::{
+    Entry, Kind, Log, MINUTE, Nanos, Origin, SECOND, Signal, Tenant, TimeRange, Value,
+};
 use stratum_plan::{Fixed, Pattern, Predicate};
 use stratum_summary::{
     Phrase,
@@ -286,6 +288,34 @@ async fn a_phrase_needs_its_words_in_a_row_and_what_stands_between_them() {
         assert_eq!(lines(&answer.value.batches), expected, "{sql}");
         assert_eq!(answer.stats.files_read, 0, "{sql}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_service_whose_values_are_hidden_is_scanned() {
+    let mut fixture = with_timelines(1).await;
+    let start = fixture.start;
+    // Numbers that never repeat are a measurement, whose values are not kept.
+    let sized = |size| {
+        let mut record = log("api", start + SECOND, "sent");
+        if let Record::Log(_, log) = &mut record {
+            log.attributes.push(("size".into(), Value::Int(size)));
+        }
+        record
+    };
+    let rows = (0..40)
+        .map(sized)
+        .chain([log("cart", start + SECOND, "sent")]);
+    summarize(&mut fixture, Signal::Logs, rows.collect()).await;
+    let sql = format!(
+        "SELECT service, count(*) FROM logs WHERE time >= {} AND attributes['size'] = '7' GROUP BY 1",
+        fixture.time(SECOND / 2)
+    );
+    assert_eq!(fixture.lines(&sql).await, ["api | 1"]);
+    let explained = fixture
+        .lines(&format!("EXPLAIN ANALYZE {sql}"))
+        .await
+        .concat();
+    assert_eq!(step(&explained, "timeline_services_scanned"), 1);
 }
 
 /// Whether the postings of a timeline have a word.

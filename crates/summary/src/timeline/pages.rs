@@ -242,8 +242,11 @@ impl Cell {
     /// A number by which the cells that differ only in their contents lie together, in the order of those.
     #[inline]
     pub fn order(self) -> u128 {
-        let [content, attributes, stream] = self.classes.map(u64::from);
-        let rest = u64::from(self.part) << 48 | stream << 32 | attributes << 16 | content;
+        let [content, attributes, stream] = self.classes;
+        let rest = (self.part as u64) << 48
+            | (stream as u64) << 32
+            | (attributes as u64) << 16
+            | content as u64;
         u128::from(self.label) << 64 | u128::from(rest)
     }
 
@@ -364,16 +367,19 @@ impl<'a> PageCounter<'a> {
                 *count += 1;
             }
         }
-        let [_, attributes, streams] =
-            (self.classes.dimensions.each_ref()).map(|it| it.class_count() as u32);
+        let [_, attributes, streams] = &self.classes.dimensions;
+        let (attributes, streams) = (
+            attributes.class_count() as u32,
+            streams.class_count() as u32,
+        );
         cells.extend(self.touched.drain(..).map(|it| {
+            let (rest, stream) = (it / streams, it % streams);
             let classes = [
-                it / streams / attributes,
-                it / streams % attributes,
-                it % streams,
+                (rest / attributes) as u16,
+                (rest % attributes) as u16,
+                stream as u16,
             ];
-            let rows = std::mem::take(&mut self.counts[it as usize]);
-            (cell(classes.map(|it| it as u16)), rows)
+            (cell(classes), std::mem::take(&mut self.counts[it as usize]))
         }));
     }
 }
