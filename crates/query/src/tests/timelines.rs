@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use itertools::{Itertools, iproduct};
 use rand::{Rng, seq::IndexedRandom};
+use stratum_catalog::{Catalog, Level};
 use stratum_model::{
     Entry, Kind, Log, MINUTE, Nanos, Origin, SECOND, Signal, Tenant, TimeRange, Value,
 };
 use stratum_plan::{Fixed, Pattern, Predicate};
+use stratum_store::Store;
 use stratum_summary::{
     Phrase,
     timeline::{Question, TimelineFooter, is_sparse},
@@ -380,28 +382,28 @@ async fn a_purge_drops_the_timelines_that_have_its_words_and_no_new_one_repeats_
     }
 }
 
+/// Commits so many logs of 20 s, which begin so long `after` the fixture's start, and waits for a compactor.
+async fn have_summarized(fixture: &mut Fixture, rows: Nanos, after: Nanos) {
+    let (start, tenant) = (fixture.start + after, &Tenant::default());
+    let one = |at| log("api", start + at * (20 * SECOND / rows), "timed out");
+    fixture
+        .commit(Signal::Logs, (0..rows).map(one).collect())
+        .await;
+    until(fixture, "they are summarized", |it| {
+        (it.unsummarized(tenant, Signal::Logs, TimeRange::ALL))
+            .next()
+            .is_none()
+    })
+    .await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_compactor_gives_timelines_to_dense_rows_and_their_late_ones_and_drops_a_lost_one() {
     let mut fixture = Fixture::new(1).await;
-    let (start, tenant) = (fixture.start, &Tenant::default());
+    let tenant = &Tenant::default();
     let _compactor = start_compactor(&fixture);
     for (rows, after) in [(620_000, 0), (200, 0), (200, 10 * MINUTE)] {
-        let one = |at| {
-            log(
-                "api",
-                start + after + at * (20 * SECOND / rows),
-                "timed out",
-            )
-        };
-        fixture
-            .commit(Signal::Logs, (0..rows).map(one).collect())
-            .await;
-        until(&fixture, "they are summarized", |it| {
-            (it.unsummarized(tenant, Signal::Logs, TimeRange::ALL))
-                .next()
-                .is_none()
-        })
-        .await;
+        have_summarized(&mut fixture, rows, after).await;
     }
     let rows = |all: &[Arc<Entry>]| all.iter().map(|it| it.rows).sum::<u64>();
     let timelines = fixture.entries(Signal::Logs, Kind::Timeline).await;
@@ -428,4 +430,24 @@ async fn a_compactor_gives_timelines_to_dense_rows_and_their_late_ones_and_drops
         rows(&left.collect_vec()) < 620_200
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_timeline_is_written_below_its_feature_level() {
+    let store = Store::in_memory();
+    let config = stratum_catalog::Config {
+        new_store_level: Level::OLDEST_WRITTEN,
+        ..Default::default()
+    };
+    let catalog = Catalog::start(store.clone(), config, Default::default());
+    let catalog = catalog.await.unwrap();
+    catalog.ready().await;
+    let mut fixture = Fixture {
+        catalog,
+        store,
+        ..Fixture::new(1).await
+    };
+    let _compactor = start_compactor(&fixture);
+    have_summarized(&mut fixture, 620_000, 0).await;
+    assert_eq!(fixture.entries(Signal::Logs, Kind::Timeline).await, []);
 }
