@@ -83,7 +83,7 @@ A key is a token with the separator before it, which is a slice of the template 
 - A service whose value in a field is hidden, and one that has a row in the microsecond that a finer bound cuts. Those are scanned, which adds two rounds. A bound such as `now-15m` is that fine.
 - A store with under 10,000 rows of the signal a second.
 
-So **`edges.rs` and `match_lists.rs` stay,** against the plan. Small stores, named services and edges of over eight days have nothing else, and a repeated edge would cost a scan each time. The server grew by about 2,200 lines.
+So **`edges.rs` and `match_lists.rs` stay,** against the plan. Small stores, named services and edges of over eight days have nothing else, and a repeated edge would cost a scan each time. The server grew by about 2,600 lines.
 
 **The last minute stays with the window.** Timelines of the last two minutes have not been copied together yet, and would take about 120 GETs (c). Pages of rows, numbers and named services need the whole minute's blocks anyway.
 
