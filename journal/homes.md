@@ -30,7 +30,7 @@ Every node now opens new derived objects of up to 16 parts ahead, where only the
 |---|--:|---|
 | The asking node opens every file, as in 0.3 | 1 | It parses alone, and finds a warm footer for one file in six. The peer that reads a morsel fetches the footer again |
 | It gets each stored footer from the home | 1 or 2 | That saves the GET, and none of the parsing |
-| A home opens, prunes and reads in one task | 1 | The plan that I was given. But no home knows which of its row groups are among the most promising of all, so each finds a whole page: up to six times the rows (c). And a huge file cannot be divided before somebody has its footer |
+| A home opens, prunes and reads in one task | 1 | The first plan. But no home knows which of its row groups are among the most promising of all, so each finds a whole page: up to six times the rows (c). And a huge file cannot be divided before somebody has its footer |
 | **A home opens and prunes, and names the row groups. Their morsels then go there** | 2 | Chosen. A hop is about a millisecond (g), against 55 for a round of GETs |
 
 Only the last was built. It keeps one scheduler of morsels, with its retries and its stealing, and the waves plan as they do on one node.
@@ -41,12 +41,28 @@ Each row group comes back with the bytes that each step would fetch, which is al
 | a count's GETs, beyond those of one node | one for each file that the peer read | none |
 | the asking node's footers | all | its own |
 
-On three nodes a page of rows also reads the same files as on one, with the same GETs (m). What this gains in time at full size was not measured alone.
+On three nodes a page of rows also reads the same files as on one, with the same GETs (m). What this gains at full size was not measured alone.
+
+With 60 services on three nodes, one binary ran with homes and with `--fan-out-above 1TiB`, once each (m). Each kind had 15 to 66 queries, and no answer was wrong.
+The build was barely optimized and the machine was full, so the counts mean more than the times. Footers there have 3 to 5 kB, so there is little parsing to save.
+
+| without homes, with them | rounds | GETs | MB | CPU ms | p50 ms |
+|---|--:|--:|--:|--:|--:|
+| `filter-newest` | 2.5, 1.8 | 41, 21 | 5.2, 2.1 | 96, 108 | 173, 166 |
+| `filter-slowest` | 1.5, 1.2 | 25, 11 | 1.7, 0.5 | 36, 43 | 157, 131 |
+| `term-newest` | 2.1, 1.8 | 40, 28 | 5.9, 2.9 | 86, 95 | 193, 170 |
+| `term-slowest` | 1.8, 1.2 | 25, 10 | 3.1, 1.1 | 51, 75 | 160, 192 |
+| `trace-search` | 4.0, 3.8 | 836, 794 | 25.6, 23.7 | 131, 142 | **335, 487** |
+| `trace-old` | 2.7, 2.6 | 54, 52 | 1.2, 1.2 | 10, 11 | 127, 136 |
+| `id-search` | 3.0, 3.1 | 102, 101 | 5.4, 5.3 | 33, 37 | 222, 227 |
+
+Pages take about half the bytes, since a range is cached on one node for all: 63% came from caches, against 47%. **At this size they take 10 to 50% more CPU, and no wait is clearly shorter.**
+I had guessed that traces would save a round. They saved next to none, and the search for traces was slower, for a reason that was not traced.
 
 - **A huge file.** A home takes 8 tasks of 2 MB for each core, and other nodes take the rest. A stolen morsel costs a round for its footer, in which four cores would have read 36 MB (c), so stealing sooner would gain little.
 - **`--fan-out-above` counts files' sizes,** since the choice now comes before any footer is known. So a small store still asks nobody.
 - **A small query's task is no longer refused for want of cores.** It comes for the home's footers and cached ranges, and elsewhere it would take a round more.
-- **Look-ups and traces go to homes too.** They used to stay, since a peer only added a hop. Now it saves a round. Spans travel as the columns that they are rebuilt from.
+- **Look-ups and traces go to homes too.** They used to stay, since a peer only added a hop. Now it has the footer. Spans travel as the columns that they are rebuilt from.
 - **A join's files are opened by the asking node,** which alone has its keys. Their morsels still go home.
 
 **What it costs.** The asking node no longer caches its peers' partial aggregates, so a repeated scan makes calls where it made none.
