@@ -11,7 +11,14 @@
 //! A page can have that form too, but it knows nothing of what was sent. So an upload counts only if its ETag is
 //! its MD5, if its reply [tells how it is kept](TellsHowItIsKept), or else if a listing bears it out.
 
-use std::{collections::HashSet, fmt, sync::Arc};
+use std::{
+    collections::HashSet,
+    fmt,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use async_trait::async_trait;
 use chrono::TimeDelta;
@@ -99,6 +106,8 @@ pub(crate) struct Authentic {
     known: Mutex<HashSet<Form>>,
     /// So that a burst of replies of one form makes one listing.
     turn: tokio::sync::Mutex<()>,
+    /// Whether the last upload was judged by its MD5. The next one is then hashed while it is sent.
+    needs_md5: AtomicBool,
 }
 
 impl Authentic {
@@ -120,6 +129,7 @@ impl Authentic {
             spelling,
             known: Mutex::new([usual].into()),
             turn: Default::default(),
+            needs_md5: AtomicBool::new(false),
         }
     }
 
@@ -246,7 +256,11 @@ impl ObjectStore for Authentic {
 
     async fn put_opts(&self, path: &Path, body: PutPayload, how: PutOptions) -> Result<PutResult> {
         let (bytes, sent) = (body.content_length() as u64, body.clone());
-        let md5 = tokio::task::spawn_blocking(move || md5_of(&sent));
+        let hash = || {
+            let sent = sent.clone();
+            tokio::task::spawn_blocking(move || md5_of(&sent))
+        };
+        let md5 = self.needs_md5.load(Relaxed).then(hash);
         let reply = match self.provider {
             Provider::S3 => self.spelling.put(&self.objects, path, body, how).await?,
             Provider::Gcs | Provider::Azure => self.objects.put_opts(path, body, how).await?,
@@ -257,8 +271,10 @@ impl ObjectStore for Authentic {
             bytes,
         };
         let tag = u128::from_str_radix(bare(statement.tag), 16);
-        let is_own = reply.extensions.get::<TellsHowItIsKept>().is_some()
-            || md5.await.is_ok_and(|md5| tag == Ok(md5))
+        let needs_md5 = reply.extensions.get::<TellsHowItIsKept>().is_none();
+        self.needs_md5.store(needs_md5, Relaxed);
+        let is_own = !needs_md5
+            || (md5.unwrap_or_else(hash).await).is_ok_and(|md5| tag == Ok(md5))
             || matches!(self.is_borne_out(path, &statement).await, Ok(true));
         if !is_own {
             return Err(outage(path, "its ETag is not the MD5 of what was sent"));
