@@ -8,7 +8,7 @@
 //! earlier version, was left by a write that failed or by a leader that has been fenced. The search
 //! for a lost list's segments may take such a one back, but its ids are in others too.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use futures::future::{BoxFuture, try_join_all};
 use itertools::Itertools;
@@ -17,6 +17,7 @@ use tokio::{sync::oneshot, task::yield_now};
 
 use super::{
     IdIndex, Manifest, Now, Proposal, SegmentName, Unavailable,
+    lanes::{BULK_IDS_MIN, LANES, bulk_of},
     listing::Listing,
     lists::{Edit, locate, run_to_fold},
     manifest::{FIRST_LEVELS_SEGMENTS, Merge},
@@ -28,7 +29,7 @@ use super::{
     uploads::Uploads,
 };
 use crate::{
-    IdKind, IdSet,
+    Id, IdKind, IdSet,
     set::{Union, is_legacy_part, newest_row},
 };
 
@@ -63,6 +64,7 @@ pub struct Archiver {
     repairer: Repairer,
     /// What has joined the manifest since the merge under way began.
     archived_meanwhile: Vec<Segment>,
+    pub(super) bulk_ids_min: usize,
     /// Awaited just before segments are deleted, for the caller to make sure that it still leads.
     pub before_deleting: Box<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>,
     /// Whether it leaves the segments that it no longer lists to a later archiver's sweep.
@@ -79,6 +81,7 @@ impl Archiver {
             reported: Reported::default(),
             repairer: Repairer::new(&index),
             archived_meanwhile: Vec::new(),
+            bulk_ids_min: BULK_IDS_MIN.get(),
             before_deleting: Box::new(|| Box::pin(async {})),
             deletes_nothing: false,
             index,
@@ -119,7 +122,7 @@ impl Archiver {
         Ok(Some((self.write(&frozen, now).await?, frozen.last_version)))
     }
 
-    /// Makes segments of level 0.
+    /// Makes segments of level 0, and others that are meant for a lane.
     async fn write(&mut self, memtable: &Memtable, now: Now) -> Result<Vec<Segment>> {
         let mut uploads = Uploads::default();
         for kind in IdKind::ALL {
@@ -135,13 +138,16 @@ impl Archiver {
                         dated_ahead.extend(slice.iter().filter(|it| newest_row(it) > latest));
                         slice.filtered(|it| newest_row(it) <= latest)
                     }));
-                let output = Output::new(self, &mut uploads, (kind, Some(generation)), 0, now);
-                output.write_all(slices).await?;
+                let bulk = bulk_of(memtable.short_lived.of(kind), self.bulk_ids_min);
+                let tree = (kind, Some(generation));
+                self.write_tree(&mut uploads, tree, slices, bulk, now)
+                    .await?;
             } else {
                 lasting.extend(memtable.short_lived.of(kind));
             }
             let dated_ahead = IdSet::from_sorted(dated_ahead);
             lasting.push(&dated_ahead);
+            let bulk = bulk_of(lasting.iter().copied(), self.bulk_ids_min);
             let slices: Slices =
                 Box::new(
                     union_of(lasting).map(|slice| match memtable.has_legacy_parts {
@@ -149,8 +155,8 @@ impl Archiver {
                         false => slice,
                     }),
                 );
-            let output = Output::new(self, &mut uploads, (kind, None), 0, now);
-            output.write_all(slices).await?;
+            self.write_tree(&mut uploads, (kind, None), slices, bulk, now)
+                .await?;
         }
         if memtable.has_legacy_parts {
             let records = union_of(memtable.sets(IdKind::Record));
@@ -160,6 +166,38 @@ impl Archiver {
             output.write_all(slices).await?;
         }
         uploads.finish().await
+    }
+
+    /// The ids within the `bulk` get segments of their own, if a lane is free for them.
+    async fn write_tree(
+        &mut self,
+        uploads: &mut Uploads,
+        tree: Tree,
+        mut slices: Slices<'_>,
+        bulk: Option<RangeInclusive<Id>>,
+        now: Now,
+    ) -> Result<()> {
+        if let Some(bulk) = bulk
+            && let Some(lane) = self.index.manifest().free_lane(tree, &bulk)
+        {
+            let mut others = Vec::new();
+            let within: Slices = Box::new(slices.map(|slice| {
+                if (slice.range())
+                    .is_some_and(|it| bulk.contains(it.start()) && bulk.contains(it.end()))
+                {
+                    return slice;
+                }
+                others.push(slice.filtered(|it| !bulk.contains(&it.0)));
+                slice.filtered(|it| bulk.contains(&it.0))
+            }));
+            Output::new(self, uploads, tree, lane, now)
+                .write_all(within)
+                .await?;
+            slices = Box::new(others.into_iter());
+        }
+        Output::new(self, uploads, tree, 0, now)
+            .write_all(slices)
+            .await
     }
 
     /// On a busy leader a merge takes longer than the memtable has room for, and commits would be
@@ -415,11 +453,15 @@ impl<'a> Output<'a> {
         }
     }
 
+    fn is_of_a_merge_down(&self) -> bool {
+        (1..LANES.start).contains(&self.level)
+    }
+
     async fn extend(&mut self, slices: Slices<'_>) -> Result<()> {
         let segment_ids = self.archiver.segment_ids(self.tree.0);
         // A memtable of the usual size makes one segment of each kind.
         let ids_max = segment_ids
-            * if self.level == 0 {
+            * if !self.is_of_a_merge_down() {
                 FIRST_LEVELS_SEGMENTS
             } else {
                 1
@@ -443,7 +485,7 @@ impl<'a> Output<'a> {
                 self.uploads.advance().await?;
                 if self.end_page() >= ids_max as u64 {
                     self.end_segment().await?;
-                    if self.level > 0 {
+                    if self.is_of_a_merge_down() {
                         self.archiver.archive_during_merge(self.now).await?;
                     }
                 }
@@ -474,7 +516,7 @@ impl<'a> Output<'a> {
             .get_or_insert_with(|| SegmentWriter::new(archiver.new_name(), *tree, *level));
         let (extent, page) = writer.add(std::mem::take(&mut self.page).shrunk());
         // What later merges write is mostly old, and would push out what is recent.
-        if *level <= 1 && !writer.segment.last.is_timeless() {
+        if !(2..LANES.start).contains(level) && !writer.segment.last.is_timeless() {
             archiver
                 .index
                 .reader

@@ -60,9 +60,16 @@ impl Edit {
         self.removed.extend(removed);
     }
 
-    /// `segments` hold the ids of the versions up to `through` that were in no segment yet.
+    /// `segments` hold the ids of the versions up to `through` that were in no segment yet. Those that
+    /// are meant for a lane get one that is free in this manifest, or else go to level 0.
     pub fn add_flushed(&mut self, segments: Vec<Segment>, through: Version) {
-        self.replace(HashSet::new(), segments);
+        for mut segment in segments {
+            if segment.level > 0 {
+                let lane = self.manifest.free_lane(segment.tree(), &segment.range());
+                segment.level = lane.unwrap_or(0);
+            }
+            self.manifest.segments.push(segment);
+        }
         (self.manifest.archived_through, self.has_changed) = (through, true);
     }
 
@@ -97,6 +104,9 @@ impl Edit {
     /// Turns the manifest's choice of a merge into one of segments alone, or into a move. It opens
     /// the lists above its inputs and in its way.
     pub async fn prepare(&mut self, reader: &Reader, choice: Merge) -> Result<Merge> {
+        if choice.into == 0 {
+            return Ok(choice);
+        }
         let merge = refine(reader, &self.manifest, choice).await?;
         let (tree, range) = (merge.newer[0].tree(), hull(&merge.newer));
         let is_in_the_way = |it: &&Segment| {

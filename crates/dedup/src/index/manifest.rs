@@ -26,6 +26,9 @@ const LEGACY_PARTS_LIFETIME: Duration = Duration::from_hours(1);
 /// Level 0 is merged when it has this many, and level 1 holds as many full ones.
 pub(super) const FIRST_LEVELS_SEGMENTS: usize = 4;
 const LEVEL_GROWTH: u64 = 8;
+/// Segments of level 0 are only merged with each other while they overlap so many times their ids in level 1.
+/// The late ids that lanes leave over are few, and overlap all of it.
+const REWRITTEN_PER_ID_MAX: u64 = 16;
 
 /// The ids that have left the metadata DB. It is itself a row of the metadata DB.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -71,7 +74,7 @@ impl Now {
 /// Segments of one tree that are to be replaced by their union, in the level `into`.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Merge {
-    /// From the level before. They are few or small enough to be read at once.
+    /// From the level before, or from level 0 itself. They are few or small enough to be read at once.
     pub newer: Vec<Segment>,
     /// Those of the level `into` that they overlap, in order.
     pub older: Vec<Segment>,
@@ -226,7 +229,14 @@ impl Manifest {
             let most = (2 * FIRST_LEVELS_SEGMENTS).min(newer.len());
             let ids_max = (2 * FIRST_LEVELS_SEGMENTS * segment_ids) as f64;
             let fits = |&count: &usize| ids(&levels[0][..count]) <= ids_max;
-            Merge::of(&newer[..(1..=most).rfind(fits).unwrap_or(1)], &next, into)
+            let newer = &newer[..(1..=most).rfind(fits).unwrap_or(1)];
+            let [own, rewritten] = [newer, overlapped_by(newer, &next)]
+                .map(|segments| segments.iter().map(|it| it.ids).sum::<u64>());
+            let is_too_few = own <= segment_ids as u64 && own * REWRITTEN_PER_ID_MAX < rewritten;
+            match is_too_few && newer.len() > 1 {
+                true => Merge::of(newer, &[], 0),
+                false => Merge::of(newer, &next, into),
+            }
         } else {
             Merge::cheapest(&newer, &next, into)?
         };
@@ -289,11 +299,11 @@ pub(super) fn level_for(segments: usize) -> u8 {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
 
-    /// Each segment is its level, its first and last time, and its ids. A full one has 10.
-    fn check(segments: &[(u8, i64, i64, u64)], expected: Option<(&[u64], &[u64])>) {
+    /// Each segment is its level, its first and last time, and its ids.
+    pub(in crate::index) fn manifest_of(segments: &[(u8, i64, i64, u64)]) -> Manifest {
         let segment = |(&(level, first, last, ids), unique)| Segment {
             name: SegmentName {
                 began: Version(0),
@@ -312,10 +322,15 @@ mod tests {
             newest_row: Some(last),
             ..Segment::default()
         };
-        let manifest = Manifest {
+        Manifest {
             segments: segments.iter().zip(0..).map(segment).collect(),
             ..Manifest::default()
-        };
+        }
+    }
+
+    /// A full segment has 10 ids.
+    fn check(segments: &[(u8, i64, i64, u64)], expected: Option<(&[u64], &[u64])>) {
+        let manifest = manifest_of(segments);
         let numbers = |segments: Vec<Segment>| {
             segments
                 .iter()
@@ -342,6 +357,15 @@ mod tests {
             &[&young[..], &old, &[(0, 40, 41, 1), (1, 20, 29, 9)]].concat(),
             Some((&[0, 1, 2, 5], &[4, 6])),
         );
+    }
+
+    #[test]
+    fn a_few_ids_wait_in_level_zero_rather_than_rewrite_many() {
+        let young = [(0, 0, 99, 1); 4];
+        let with = |old| [&young[..], &[(1, 5, 50, old)]].concat();
+        let merge = |old| Manifest::next_merge(&manifest_of(&with(old)), |_| 100).unwrap();
+        assert_eq!((merge(64).into, merge(64).older.len()), (1, 1));
+        assert_eq!((merge(65).into, merge(65).older.len()), (0, 0));
     }
 
     #[test]

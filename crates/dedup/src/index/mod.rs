@@ -7,7 +7,7 @@
 //! 3. When the memtable is large or old, the [`Archiver`] writes it to segments: sorted objects
 //!    under `ids/`. A new [`Manifest`] lists those, and goes into the metadata DB with the next version.
 //!    The packs are then obsolete. The manifest stays short, since it is the root of a tree whose
-//!    other nodes are objects too (`lists`).
+//!    other nodes are objects too (`lists`). Segments are merged in levels, but for most of a busy store's (`lanes`).
 //! 4. A look-up searches the memtable, and the pages of segments whose ranges hold any of its ids.
 //!    Pages are cached as they are written, so a look-up of fresh ids reads little or nothing from
 //!    the bucket.
@@ -23,6 +23,7 @@ mod archiver;
 mod cache;
 mod export;
 mod filter;
+mod lanes;
 mod listing;
 mod lists;
 mod manifest;

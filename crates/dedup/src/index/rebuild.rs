@@ -20,6 +20,7 @@ use stratum_wire::Error;
 
 use super::{
     LIST_ENTRIES, Manifest,
+    lanes::{BULK_IDS_MIN, LANES},
     listing::Slice,
     lists::Edit,
     manifest::level_for,
@@ -311,12 +312,14 @@ fn footer_extent(trailer: &[u8], end: u64) -> Option<Extent> {
 }
 
 /// Puts each segment of a `tree`, oldest first, into the last level in which it overlaps no other.
-/// Any order of levels gives the same answers; this one leaves little to merge.
-fn assign_levels(segments: &mut [Segment], tree: Tree) {
+/// Any order of levels gives the same answers; this one leaves little to merge. Only the last level has room
+/// for all, so large segments go to lanes next. Twice the usual number of those holds the former levels too.
+pub(super) fn assign_levels(segments: &mut [Segment], tree: Tree) {
     let is_of_tree = |segment: &Segment| segment.tree() == tree && !segment.is_legacy();
     let last_level = level_for(segments.iter().filter(|it| is_of_tree(it)).count());
     // The first and the last id of each segment, by level.
-    let mut levels = vec![BTreeMap::<Id, Id>::new(); usize::from(last_level) + 1];
+    let lanes = LANES.start..LANES.end + LANES.len() as u8;
+    let mut levels = vec![BTreeMap::<Id, Id>::new(); usize::from(lanes.end)];
     for segment in segments.iter_mut().filter(|it| is_of_tree(it)) {
         let has_room = |&level: &u8| {
             let before = levels[usize::from(level)]
@@ -324,7 +327,14 @@ fn assign_levels(segments: &mut [Segment], tree: Tree) {
                 .next_back();
             before.is_none_or(|(_, last)| *last < segment.first)
         };
-        segment.level = (1..=last_level).rfind(has_room).unwrap_or(0);
+        let lanes = lanes
+            .clone()
+            .filter(|_| segment.ids >= BULK_IDS_MIN.get() as u64 / 2);
+        let mut choices = [last_level]
+            .into_iter()
+            .chain(lanes)
+            .chain((1..last_level).rev());
+        segment.level = choices.find(has_room).unwrap_or(0);
         levels[usize::from(segment.level)].insert(segment.first, segment.last);
     }
 }

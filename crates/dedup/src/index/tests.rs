@@ -4,6 +4,7 @@ mod archiving;
 mod damage;
 mod expiry;
 mod gateways;
+mod lanes;
 mod lists;
 mod reads;
 
@@ -21,6 +22,7 @@ use crate::{Id, IdSet, IdentityBuilder, Receipt, Selection};
 struct Bucket {
     objects: Mutex<BTreeMap<SegmentName, Bytes>>,
     puts: Mutex<usize>,
+    bytes_put: Mutex<usize>,
     /// Puts and deletions fail once these are used up.
     writes_left: Mutex<Option<usize>>,
     /// Of a GET.
@@ -63,6 +65,7 @@ impl SegmentStore for Bucket {
         assert_eq!(SegmentName::parse(&name.to_string(), "ids"), Some(name));
         self.count_write()?;
         *self.puts.lock() += 1;
+        *self.bytes_put.lock() += bytes.len();
         let earlier = self.objects.lock().insert(name, bytes.clone());
         let was_unreadable = self
             .unreadable
@@ -200,7 +203,9 @@ impl Leader {
     }
 
     fn restart(self) -> Self {
-        Self::open(self.bucket, self.ledger, self.now, self.index.memory_bytes)
+        let mut next = Self::open(self.bucket, self.ledger, self.now, self.index.memory_bytes);
+        next.archiver.bulk_ids_min = self.archiver.bulk_ids_min;
+        next
     }
 
     /// Commits `ids`, lets `seconds` pass, and archives all that is then due.
