@@ -6,8 +6,8 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 use bytes::Bytes;
 use stratum_dedup::{Ids, Known};
 use stratum_model::{
-    Entry, Nanos, ObjectName, Region, RetentionPolicy, Signal, SnapshotNumber, Tenant, TimeRange,
-    TimeRanges, Version,
+    Entry, Nanos, ObjectName, Region, RetentionPolicy, Signal, SnapshotNumber, Tenant, Threshold,
+    TimeRange, TimeRanges, Version,
 };
 use stratum_wire::{message, oneof};
 
@@ -257,6 +257,8 @@ pub struct Heartbeat {
     pub compaction_debt: CompactionDebt,
     /// Of flushed files, from all ingesters, over about the last ten seconds.
     pub commits_per_second: f64,
+    /// In those files. Release 0.3 does not say.
+    pub records_per_second: f64,
     /// As the lease names the leader.
     pub holder: u64,
     /// Whether the bucket is refusing the leader's writes.
@@ -310,6 +312,7 @@ message!(Heartbeat {
     9 earliest,
     10 clock_went_back,
     11 commits_per_second,
+    260 records_per_second,
     12 corroborated,
     20 holder,
     21 is_read_only,
@@ -336,6 +339,13 @@ message!(Heartbeat {
     210 purged_before,
     231 is_erasure_due,
 });
+
+/// Whether a store that takes so many records a second pays for quicker acks, with hedges and with threads.
+/// Those then add a few hundredths to its bill. journal/acks-at-scale.md has the numbers.
+pub(crate) fn is_busy(records_per_second: f64) -> bool {
+    const BUSY_ABOVE: Threshold = Threshold::new(200_000);
+    records_per_second > BUSY_ABOVE.get() as f64
+}
 
 impl Heartbeat {
     /// Fails if nodes of a release before 0.3 may be running, beside which this one must not write.

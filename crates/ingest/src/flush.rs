@@ -34,6 +34,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
+use futures::future::Either;
 use stratum_catalog::{CarriedFile, Catalog, CommitOutcome, Holder, Level, Revision};
 use stratum_dedup::{
     FileIds, Findings, HOLD_LIFETIME_MAX, IdKind, Identity, Ids, Known, Selection,
@@ -544,9 +545,11 @@ impl Flusher {
         if urgency > Some(Urgency::Idle) && self.catalog.should_carry(&file) {
             return Ok((entry, Some(file)));
         }
-        self.store
-            .put(&entry.object, file.content)
-            .instrument(span!("upload", bytes = entry.bytes))
+        let put = match self.catalog.is_busy() {
+            true => Either::Left(self.store.put_hedged(&entry.object, file.content)),
+            false => Either::Right(self.store.put(&entry.object, file.content)),
+        };
+        put.instrument(span!("upload", bytes = entry.bytes))
             .await
             .map_err(WriteError::unavailable)?;
         Ok((entry, None))

@@ -16,8 +16,13 @@ pub struct MovingRate {
 impl MovingRate {
     /// Counts one event.
     pub fn count(&mut self, now: Duration) {
+        self.add(1, now);
+    }
+
+    /// Counts so many `events`.
+    pub fn add(&mut self, events: u64, now: Duration) {
         *self = Self {
-            per_second: self.per_second(now) + 1.0 / TIME_CONSTANT_SECONDS,
+            per_second: self.per_second(now) + events as f64 / TIME_CONSTANT_SECONDS,
             as_of: now.max(self.as_of),
         };
     }

@@ -67,6 +67,7 @@ pub(crate) struct Bucket {
     thrifty: Hedger,
     moderate: Hedger,
     eager: Hedger,
+    uploads: Hedger,
     /// As small uploads find it, and as large ones do.
     links: [Mutex<Link>; 2],
 }
@@ -79,6 +80,7 @@ impl Bucket {
             thrifty: Hedger::new(Policy::THRIFTY),
             moderate: Hedger::new(Policy::MODERATE),
             eager: Hedger::new(Policy::EAGER),
+            uploads: Hedger::new(Policy::THRIFTY),
             links: [Link::of_small_uploads(), Link::default()].map(Mutex::new),
             throttle: Arc::default(),
             budget: Arc::default(),
@@ -105,6 +107,16 @@ impl Bucket {
     /// go on as a last one does, until one has ended.
     pub async fn put(&self, object: &ObjectName, bytes: Bytes) -> Result<()> {
         self.put_as(object, bytes, Effect::Grows).await
+    }
+
+    /// The slower upload is dropped before this returns, so nothing is sent once the object may be committed. What the
+    /// bucket has received of it may still land, as may any attempt that was cut off.
+    pub async fn put_hedged(&self, object: &ObjectName, bytes: Bytes) -> Result<()> {
+        if self.backend.folder.is_some() || self.backend.write_limit.was_met() {
+            return self.put(object, bytes).await;
+        }
+        let (outcome, _) = self.uploads.race(|| self.put(object, bytes.clone())).await;
+        outcome
     }
 
     pub async fn put_as(&self, object: &ObjectName, bytes: Bytes, effect: Effect) -> Result<()> {

@@ -254,7 +254,12 @@ impl Store {
         self.bucket.put(object, bytes).await
     }
 
-    /// The same, for what is left of a larger object that it replaces. A full folder still has room for it.
+    /// The same, but the slowest one in twenty is sent again, and the first reply counts.
+    pub async fn put_hedged(&self, object: &ObjectName, bytes: Bytes) -> Result<()> {
+        self.bucket.put_hedged(object, bytes).await
+    }
+
+    /// As [`Self::put`], for what is left of a larger object that it replaces. A full folder still has room for it.
     pub async fn put_remainder(&self, object: &ObjectName, bytes: Bytes) -> Result<()> {
         self.bucket
             .put_as(object, bytes, folder::Effect::Shrinks)

@@ -483,3 +483,23 @@ async fn a_folders_listing_enters_only_what_stratum_could_have_made() {
     let error = store.list(Kind::Data).try_next().await.unwrap_err();
     assert!(error.to_string().contains("data/3f"), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_upload_is_sent_again_and_its_twin_does_not_bring_the_object_back() {
+    let (faults, store, object) = faulty().await;
+    for unique in 100..140 {
+        store.put_hedged(&name(unique), Bytes::new()).await.unwrap();
+    }
+    faults.inject([Fault::Delay(Duration::from_millis(600))]);
+    let began = tokio::time::Instant::now();
+    store.put_hedged(&name(2), object.clone()).await.unwrap();
+    assert!(began.elapsed() < Duration::from_millis(200));
+    assert_eq!(store.get(&name(2), 1 << 20).await, Ok(object));
+
+    store.delete(&[name(2)]).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    assert!(matches!(
+        store.head(&name(2)).await,
+        Err(StoreError::Missing(_))
+    ));
+}

@@ -7,7 +7,7 @@
 //!    has forgotten them all.
 //! 4. A reply's body is given up only when it falls silent.
 //!
-//! An upload of data is never sent twice at once, since on a shared link that would halve its speed.
+//! An upload of data is not sent twice at once here, since on a shared link that would halve its speed.
 //! Its caller repeats it, so if it is late the pool is replaced for that.
 //!
 //! Reads of data, and large uploads, are timed and repeated by their callers. If one is given up

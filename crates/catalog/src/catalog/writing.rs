@@ -13,7 +13,7 @@ use super::handle::{ATTEMPT_TIMEOUT, Catalog, DEADLINE};
 use crate::{
     error::{CatalogError, Result},
     node::{Contact, Link},
-    protocol::{CarriedFile, Change, Operation, OperationId, Outcome, Reply, Request},
+    protocol::{CarriedFile, Change, Operation, OperationId, Outcome, Reply, Request, is_busy},
     provenance::file_unique,
     registrar::client::Asking,
     state::Revision,
@@ -93,6 +93,17 @@ impl Catalog {
     pub fn commits_per_second(&self) -> f64 {
         self.latest()
             .map_or(0.0, |heard| heard.heartbeat.commits_per_second)
+    }
+
+    /// How many records were in those files.
+    pub fn records_per_second(&self) -> f64 {
+        self.latest()
+            .map_or(0.0, |heard| heard.heartbeat.records_per_second)
+    }
+
+    /// Whether those are so many that quicker acks are worth more requests and threads.
+    pub fn is_busy(&self) -> bool {
+        is_busy(self.records_per_second())
     }
 
     /// Whether this `file` would be committed sooner if it went to the leader, and not to the bucket.

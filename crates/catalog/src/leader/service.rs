@@ -26,7 +26,8 @@ use super::{
 };
 use crate::{
     protocol::{
-        Change, FOLLOW_HOLD, Heartbeat, Outcome, Reply, Request, RowRange, least_merge_memory,
+        Change, FOLLOW_HOLD, Heartbeat, Outcome, Reply, Request, RowRange, is_busy,
+        least_merge_memory,
     },
     state::{Cursor, Level, Page, Revision, State},
 };
@@ -51,6 +52,7 @@ pub struct Leader {
     claims: Mutex<Claims>,
     membership: Mutex<Membership>,
     commits: Mutex<MovingRate>,
+    records: Mutex<MovingRate>,
     heartbeats: AtomicU64,
 }
 
@@ -79,6 +81,7 @@ impl Leader {
             claims: Mutex::default(),
             membership,
             commits: Mutex::default(),
+            records: Mutex::default(),
             heartbeats: AtomicU64::default(),
         }
     }
@@ -161,9 +164,7 @@ impl Leader {
                 Reply::Outcome(Outcome::Forgotten, None)
             }
             Request::Apply(operation) => {
-                if let Change::Commit { .. } = operation.change {
-                    self.commits.lock().count(self.clocks.uptime());
-                }
+                let _hedge = self.count_commit(&operation.change);
                 match self.intake.apply(operation, objection).await {
                     // It was found in the metadata DB, but its version could not be copied.
                     Ok(Reply::Outcome(Outcome::Applied(version), _))
@@ -276,6 +277,17 @@ impl Leader {
         }
     }
 
+    /// Does nothing for another `change`. In a busy store the leader's requests are hedged while the result is held.
+    fn count_commit(&self, change: &Change) -> Option<Arc<()>> {
+        let Change::Commit { entry, .. } = change else {
+            return None;
+        };
+        let (now, mut records) = (self.clocks.uptime(), self.records.lock());
+        self.commits.lock().count(now);
+        records.add(entry.as_ref().map_or(0, |it| it.rows), now);
+        is_busy(records.per_second(now)).then(|| self.context.bucket.hedge_commits())
+    }
+
     fn files_overlapping(&self, rows: &RowRange) -> Vec<Arc<Entry>> {
         let snapshot = self.state().snapshot();
         let services = BTreeMap::from_iter(rows.services.iter().map(|it| (it.clone(), ())));
@@ -319,6 +331,8 @@ impl Leader {
         let stored = Heartbeat::of(state, bucket_time, uptime);
         let compaction_debt = self.membership.lock().compaction_debt();
         let (clock, wall_clock) = (&state.head().clock, host.wall_clock());
+        let [commits_per_second, records_per_second] =
+            [&self.commits, &self.records].map(|it| it.lock().per_second(uptime));
         Heartbeat {
             earliest: stored.earliest.min(self.clocks.time_for_expiry()),
             outvoting: clock.outvoting(bucket_time, wall_clock, uptime),
@@ -326,7 +340,8 @@ impl Leader {
             jumped: self.clocks.jumped(),
             compaction_debt,
             stamped_until: self.clocks.stamped_until(),
-            commits_per_second: self.commits.lock().per_second(self.clocks.uptime()),
+            commits_per_second,
+            records_per_second,
             holder: self.leadership.holder,
             term: self.epochs.own_id,
             ticket: (state.head().epoch == self.epochs.own_id)
@@ -368,6 +383,7 @@ impl Heartbeat {
             is_backlogged: transaction::is_backlogged(state),
             compaction_debt: Default::default(),
             commits_per_second: 0.0,
+            records_per_second: 0.0,
             holder: 0,
             term: 0,
             ticket: None,

@@ -61,6 +61,20 @@ impl StoreBucket {
         }
     }
 
+    async fn look_for(&self, path: &str, is_of_commit: bool) -> Result<bool> {
+        let head = || {
+            let (objects, path) = (self.store.raw(), path.into());
+            async move {
+                match objects.head(&path).await {
+                    Ok(_) => Ok(true),
+                    Err(Error::NotFound { .. }) => Ok(false),
+                    Err(error) => Err(CatalogError::unavailable(error)),
+                }
+            }
+        };
+        self.hedge.send(is_of_commit, head).await
+    }
+
     async fn put_as(&self, path: &str, bytes: Bytes, mode: PutMode) -> Result<PutResult, Error> {
         let put = || {
             let (objects, path) = (self.store.raw(), path.into());
@@ -137,21 +151,11 @@ impl Bucket for StoreBucket {
     }
 
     async fn has(&self, object: &ObjectName) -> Result<bool> {
-        self.has_path(&object.to_string()).await
+        self.look_for(&object.to_string(), true).await
     }
 
     async fn has_path(&self, path: &str) -> Result<bool> {
-        let head = || {
-            let (objects, path) = (self.store.raw(), path.into());
-            async move {
-                match objects.head(&path).await {
-                    Ok(_) => Ok(true),
-                    Err(Error::NotFound { .. }) => Ok(false),
-                    Err(error) => Err(CatalogError::unavailable(error)),
-                }
-            }
-        };
-        self.hedge.send(CopyName::parse(path).is_some(), head).await
+        self.look_for(path, CopyName::parse(path).is_some()).await
     }
 
     async fn ids_in(&self, file: &Entry) -> std::result::Result<Option<Ids>, Unavailable> {

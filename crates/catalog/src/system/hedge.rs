@@ -1,4 +1,5 @@
-//! Sends each request of a commit twice, and takes the first reply, while a sender cannot wait.
+//! Sends each request of a commit twice, and takes the first reply, while a sender cannot wait or the
+//! store is busy.
 //!
 //! A version waits for the slowest of three PUTs and three reads, which on S3 takes over half as long
 //! again as one PUT. With two of each it takes about as long as one. Every such request is harmless to

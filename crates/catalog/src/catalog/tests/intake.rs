@@ -109,3 +109,29 @@ async fn the_leader_takes_in_one_huge_commit_at_a_time() {
     let (_, one, other) = tokio::join!(small, huge(0), huge(1));
     assert_ne!(one, other, "the leader held both");
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_the_commits_of_a_busy_store_wait_for_no_single_request() {
+    for (rows, is_busy) in [(10, false), (4_000_000, true)] {
+        let (faults, catalog) = over_a_faulty_bucket(1 << 20).await;
+        let mut slowest = Duration::ZERO;
+        for prompt in 0..6 {
+            let prompt = std::iter::repeat_n(Fault::Delay(Duration::from_millis(20)), prompt);
+            faults.inject(prompt.chain([Fault::Delay(Duration::from_millis(300))]));
+            let (entry, began) = (
+                Entry {
+                    rows,
+                    ..entry(&catalog, 0)
+                },
+                tokio::time::Instant::now(),
+            );
+            catalog.commit(entry, Arc::default()).await.unwrap();
+            slowest = slowest.max(began.elapsed());
+        }
+        assert_eq!(slowest < Duration::from_millis(100), is_busy, "{slowest:?}");
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        assert_eq!(catalog.is_busy(), is_busy);
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        assert!(!catalog.is_busy());
+    }
+}
