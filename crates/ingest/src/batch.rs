@@ -96,8 +96,9 @@ impl Batcher {
 
     async fn gather(&self, first: Member, mut arrivals: UnboundedReceiver<Member>) -> Vec<Member> {
         let (is_fast, mut members) = (first.is_fast(), vec![first]);
-        let cluster_rate = self.flusher.catalog.commits_per_second();
-        let (began, mut waits) = (Instant::now(), self.linger.for_new_batch(cluster_rate));
+        let (catalog, began) = (&self.flusher.catalog, Instant::now());
+        let mut waits =
+            (self.linger).for_new_batch(catalog.commits_per_second(), catalog.records_per_second());
         let pressure = &self.flusher.pressure;
         if pressure.calls_for_degraded_flush(began) {
             waits.usual = waits.usual.max(LINGER_IN_OVERLOAD);
