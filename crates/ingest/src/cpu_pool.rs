@@ -10,13 +10,14 @@
 use std::{
     collections::HashMap,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use stratum_model::Tenant;
 use tokio::{runtime::Handle, select, sync::Semaphore};
 
@@ -44,6 +45,36 @@ pub struct CpuPool {
     queue: Arc<()>,
     /// A moving average.
     job_micros: AtomicU64,
+    helper_threads: Arc<OnceLock<ThreadPool>>,
+}
+
+/// Lets a job of a [`CpuPool`] use the threads that no other job wants.
+pub struct Helpers {
+    shared: Arc<Semaphore>,
+    count: usize,
+    /// The first job that needs them starts them, so they have its priority.
+    threads: Arc<OnceLock<ThreadPool>>,
+}
+
+impl Helpers {
+    /// Does the job's `own` work, and meanwhile calls `help` on up to so many threads, if any are idle.
+    pub fn join(&self, own: impl FnOnce(), count_max: usize, help: impl Fn() + Sync) {
+        let permits = Vec::from_iter((0..count_max).map_while(|_| self.shared.try_acquire().ok()));
+        if permits.is_empty() {
+            return own();
+        }
+        let (threads, help) = (ThreadPoolBuilder::new().num_threads(self.count), &help);
+        let start = || threads.build().expect("threads can be started");
+        self.threads.get_or_init(start).in_place_scope(|scope| {
+            for permit in permits {
+                scope.spawn(move |_| {
+                    let _held = permit;
+                    stratum_cpu::for_write(help);
+                });
+            }
+            own();
+        });
+    }
 }
 
 impl CpuPool {
@@ -58,6 +89,15 @@ impl CpuPool {
             jobs: Arc::new(()),
             queue: Arc::new(()),
             job_micros: AtomicU64::new(0),
+            helper_threads: Arc::default(),
+        }
+    }
+
+    pub fn helpers(&self) -> Helpers {
+        Helpers {
+            shared: self.shared.clone(),
+            count: self.threads - 1,
+            threads: self.helper_threads.clone(),
         }
     }
 
@@ -167,6 +207,29 @@ mod tests {
         let name = || std::thread::current().name().map(str::to_owned);
         let name = callers.block_on(cpu_pool.run(&Tenant::default(), name));
         assert_eq!(name, Ok(Some("own".into())));
+    }
+
+    #[tokio::test]
+    async fn a_job_is_helped_only_by_idle_threads_and_fails_with_them() {
+        let (cpu_pool, tenant) = (CpuPool::new(4), Tenant::default());
+        let helped = |count_max, fails: bool| {
+            let (helpers, count) = (cpu_pool.helpers(), AtomicU64::new(0));
+            cpu_pool.run(&tenant, move || {
+                let help = || {
+                    assert!(!fails);
+                    count.fetch_add(1, Relaxed);
+                };
+                helpers.join(|| (), count_max, help);
+                count.into_inner()
+            })
+        };
+        assert!(helped(1, true).await.is_err());
+        assert_eq!(
+            [helped(1, false).await, helped(9, false).await],
+            [Ok(1), Ok(2)]
+        );
+        let _busy = cpu_pool.shared.acquire_many(2).await;
+        assert_eq!(helped(9, false).await, Ok(0));
     }
 
     #[tokio::test]

@@ -5,6 +5,7 @@
 //!    another batch's hold are put aside until the rest are done, and by then are mostly stored.
 //! 2. Encode the rows that are not stored yet, and upload the file. It names their ids, and any
 //!    file of the batch that was refused, in case the catalog is ever lost.
+//!    A busy store encodes all the rows during step 1, and drops that file unless all are new.
 //!    Before the upload the leader confirms the time, if any request relies on it (`time_check`).
 //!    A small file that a busy sender waits for is left to the leader, which saves a round trip or two.
 //! 3. Commit the file with the new ids, or the ids alone if no row is left. Then answer.
@@ -28,25 +29,28 @@
 //! uploaded before the leader has answered, and a file is named by a version from before that
 //! answer: whatever it repeats is then newer than its name.
 
+mod encoding;
+
 use std::{
     ops::Range,
-    sync::Arc,
-    time::{Duration, UNIX_EPOCH},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
-use futures::future::Either;
-use stratum_catalog::{CarriedFile, Catalog, CommitOutcome, Holder, Level, Revision};
-use stratum_dedup::{
-    FileIds, Findings, HOLD_LIFETIME_MAX, IdKind, Identity, Ids, Known, Selection,
-};
-use stratum_format::{EncodedFile, Rows, encode_flush, encode_flush_with_sentences};
-use stratum_memory::job::Pool;
-use stratum_model::{Entry, Kind, Lineage, Nanos, ObjectName, Signal, Tenant, Threshold, Version};
+use futures::future::{Either, OptionFuture};
+use stratum_catalog::{CarriedFile, Catalog, CommitOutcome, Holder, Revision};
+use stratum_dedup::{Findings, HOLD_LIFETIME_MAX, IdKind, Identity, Ids, Known, Selection};
+use stratum_format::EncodedFile;
+use stratum_model::{Entry, Kind, ObjectName, Signal, Tenant, Version};
 use stratum_store::Store;
 use stratum_telemetry::span;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{Instrument, Span};
 
+use self::encoding::Encoded;
 use crate::{
     Ack, WriteError,
     ack::LeftOut,
@@ -56,14 +60,13 @@ use crate::{
     duplicates::Duplicates,
     in_flight::{InFlight, Load},
     intake::{Request, too_many_ids},
-    joined_lines::keep,
     pressure::Pressure,
     purged_ids::PurgedIds,
     retry_check::{Claim, RetryChecker, Verified},
     row_finder::{Answer, RowFinder, Subject},
     stalls::Stalls,
     time_check::TimeCheck,
-    urgency::{SDK_BATCH_RECORDS, Urgency},
+    urgency::Urgency,
 };
 
 /// No round begins later than this: by then clients have given up, and will send their requests
@@ -77,18 +80,11 @@ const RETRY_CHECK_WAIT_MAX: Duration = Duration::from_millis(500);
 /// Commits a second at which a busy sender's file is logged. Below them no sender's rate is held back by its acks. Above
 /// them a version has over two files, each of which is one more PUT for all of it to wait for.
 const LOGGING_RATES: Range<f64> = 2.0..20.0;
-/// They take some milliseconds to encode.
-const EXPRESS_RECORDS_MAX: usize = 2048;
 const BACKLOGGED: WriteError = WriteError::Overloaded("compaction has fallen behind");
 const MANY_RETRIES: WriteError =
     WriteError::Overloaded("earlier retries are waiting for their stored records to be read");
 const EXPIRED: &str = "some of its records have just expired";
 const RECOVERED: &str = "the catalog was recovered while this request was stored";
-/// What encoding may take: this for the open row group, and the next for the file and its copy.
-const ENCODER_BYTES: u64 = 96 << 20;
-const ENCODER_BYTES_PER_ROW_BYTE: u64 = 3;
-/// A flush of so many logs stores their sentences. Fewer come from a store whose query nodes have time to cut them.
-const CUT_LOGS_MIN: Threshold = Threshold::new(16_000);
 
 /// A request in a batch.
 pub(crate) struct Member {
@@ -109,6 +105,8 @@ pub(crate) struct Flusher {
     pub express_encoding: CpuPool,
     pub pressure: Pressure,
     pub in_flight: InFlight,
+    /// Whether the last batch repeated nothing. Otherwise an early encoding would probably be wasted.
+    pub was_all_new: AtomicBool,
 }
 
 /// One batch on its way.
@@ -204,7 +202,14 @@ impl Flusher {
         let answer = self
             .catalog
             .hold(flush.holder.clone(), question, ASK_TIMEOUT);
-        let Ok(known) = answer.await else {
+        // The answer may change the ids of a request that has holes.
+        let is_early = self.catalog.is_busy()
+            && self.was_all_new.load(Relaxed)
+            && !members.iter().any(|it| it.request.identity.has_holes());
+        let encoded = is_early.then(|| self.encode(&object, &members, &all, flush.refused.clone()));
+        let (answer, encoded) = futures::join!(answer, OptionFuture::from(encoded));
+        let Ok(known) = answer else {
+            self.was_all_new.store(false, Relaxed);
             flush.groups.push(members);
             return sleep(ASK_PAUSE).await;
         };
@@ -230,10 +235,14 @@ impl Flusher {
         }
         let known = &answer.known;
         let is_late = |it: &Member| known.calls_for_a_search(&it.request.identity);
-        if known.is_empty() && !members.iter().any(is_late) {
-            return self.store((object, history), flush, members, all).await;
+        let is_all_new = known.is_empty() && !members.iter().any(is_late);
+        self.was_all_new.store(is_all_new, Relaxed);
+        if is_all_new {
+            return self
+                .store((object, history), flush, members, (all, encoded))
+                .await;
         }
-        drop(all);
+        drop((all, encoded));
         // Others could take the same ids again and again.
         let respects_holds = flush.started.elapsed() < 2 * HOLD_LIFETIME_MAX;
         let (mut retries, mut waiting, mut new) = (Vec::new(), Vec::new(), Vec::new());
@@ -264,7 +273,7 @@ impl Flusher {
                 _ if members.is_empty() && flush.groups.is_empty() => {}
                 _ if members.is_empty() => sleep(ASK_PAUSE).await,
                 Ok(selection) => {
-                    self.store((object, history), flush, members, selection)
+                    self.store((object, history), flush, members, (selection, None))
                         .await
                 }
                 // They were to be left out for the rows of a member that has gone.
@@ -380,33 +389,29 @@ impl Flusher {
     }
 
     /// `object` was named before the leader was asked, and the members were judged by the purges of that `history`.
+    /// The `selection` may have been `encoded` already.
     async fn store(
         &self,
         (object, history): (ObjectName, Option<Revision>),
         flush: &mut Flush,
         mut members: Vec<Member>,
-        selection: Selection,
+        (selection, encoded): (Selection, Option<Result<Encoded, WriteError>>),
     ) {
         let kept_rows = members.iter().zip(&selection.kept_rows);
         let duplicates =
             kept_rows.map(|(it, kept)| Duplicates::of(&it.request.identity, kept.as_deref()));
         let duplicates = Vec::from_iter(duplicates);
         let left_out = Vec::from_iter((0..members.len()).map(|it| LeftOut::of(&selection, it)));
-        let mut ids = FileIds::of(&identities(&members), &selection, Some(object.began));
-        ids.uploaded_as = Some(object.unique);
-        let stands_alone = ids.stands_alone();
         let time_check = TimeCheck::begin(&self.catalog, members.iter().map(|it| &it.request));
-        let file = match self
-            .encode(
-                &object.tenant,
-                &members,
-                selection.kept_rows,
-                ids,
-                flush.refused.clone(),
-            )
-            .await
-        {
-            Ok(file) => file,
+        let encoded = match encoded {
+            Some(encoded) => encoded,
+            None => {
+                self.encode(&object, &members, &selection, flush.refused.clone())
+                    .await
+            }
+        };
+        let Encoded { file, stands_alone } = match encoded {
+            Ok(encoded) => encoded,
             // Should one request break the encoder or outgrow its memory, halving finds it and spares the others.
             Err(_) if members.len() > 1 => {
                 return flush
@@ -480,50 +485,6 @@ impl Flusher {
         }
     }
 
-    /// `None` if no row is kept.
-    async fn encode(
-        &self,
-        tenant: &Tenant,
-        members: &[Member],
-        kept_rows: Vec<Option<Vec<bool>>>,
-        ids: FileIds,
-        replaces: Vec<ObjectName>,
-    ) -> Result<Option<EncodedFile>, WriteError> {
-        let requests: Vec<_> = members
-            .iter()
-            .zip(kept_rows)
-            .map(|(Member { request, .. }, kept)| {
-                let logs = Vec::from_iter(request.identity.joined_logs(kept.as_deref()));
-                (request.parts.clone(), kept, logs)
-            })
-            .collect();
-        let is_degraded = self.pressure.calls_for_degraded_flush(Instant::now());
-        metrics::counter!("stratum_ingest_degraded_files_total").increment(is_degraded.into());
-        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as Nanos;
-        let may_cut = !is_degraded && self.catalog.level() >= Level::SENTENCES;
-        let job = move || {
-            let rows: Vec<_> = requests
-                .into_iter()
-                .flat_map(|(parts, kept, logs)| keep(parts, kept, &logs))
-                .collect();
-            let lineage = Lineage {
-                replaces,
-                ids: stratum_wire::encode(&ids).into(),
-                ..Lineage::default()
-            };
-            (!rows.is_empty())
-                .then(|| encode_metered(&rows, &lineage, (is_degraded, may_cut), Some(now)))
-                .transpose()
-        };
-        let is_express = members.len() * SDK_BATCH_RECORDS <= EXPRESS_RECORDS_MAX
-            && members.iter().all(Member::is_fast);
-        let pool = match is_express {
-            true => &self.express_encoding,
-            false => &self.encoding,
-        };
-        pool.run(tenant, job).instrument(span!("encode")).await?
-    }
-
     /// Also returns the file, if it is to go with its commit instead.
     async fn upload(
         &self,
@@ -594,30 +555,6 @@ impl Flusher {
         }
         Ok(outcome)
     }
-}
-
-/// A file is mostly far smaller than its rows. But every row group holds the resources of its rows
-/// again, so a few large ones whose rows take turns would make a file of gigabytes.
-fn encode_metered(
-    rows: &[Rows],
-    lineage: &Lineage,
-    (is_degraded, may_cut): (bool, bool),
-    began: Option<Nanos>,
-) -> Result<EncodedFile, WriteError> {
-    let logs = rows.iter().filter(|it| it.signal() == Signal::Logs);
-    let cuts = may_cut && logs.map(Rows::len).sum::<usize>() >= CUT_LOGS_MIN.get();
-    let row_bytes = rows.iter().map(Rows::memory_bytes).sum::<usize>() + lineage.ids.len();
-    let memory = Pool::new(ENCODER_BYTES + ENCODER_BYTES_PER_ROW_BYTE * row_bytes as u64);
-    let encoded = memory.open(0).run(|| match cuts {
-        true => encode_flush_with_sentences(rows, lineage, began),
-        false => encode_flush(rows, lineage, is_degraded, began),
-    });
-    let too_large = |exceeded| {
-        WriteError::TooLarge(format!(
-            "with its resources and attribute keys repeated in each row group, {exceeded}"
-        ))
-    };
-    encoded.map_err(too_large)?.map_err(WriteError::unavailable)
 }
 
 /// Returns whether any of the members has taken some or been refused, so that the `batch` must be asked about again.

@@ -96,6 +96,7 @@ impl Ingester {
                 express_encoding: CpuPool::new(config.cores),
                 pressure: Pressure::new(Instant::now()),
                 in_flight: InFlight::new(config.memory_bytes),
+                was_all_new: Default::default(),
             },
             budget: Budget::new(config.memory_bytes, config.peak_memory_bytes),
             linger: Linger::new(config.flush_interval),

@@ -111,6 +111,7 @@ impl Cluster {
             express_encoding: CpuPool::new(1),
             pressure: Pressure::new(Instant::now()),
             in_flight: InFlight::new(config(NEVER).memory_bytes),
+            was_all_new: Default::default(),
         }
     }
 

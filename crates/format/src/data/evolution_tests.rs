@@ -62,7 +62,7 @@ fn a_column_that_an_older_file_lacks_is_null() {
             &columns,
             &Lineage::default(),
             Purpose::Flush,
-            None,
+            Default::default(),
         )
         .unwrap(),
     );

@@ -10,7 +10,7 @@ use super::{
     key_counts::KeyCounts,
     lineage,
     schema::Schema,
-    writer::{FileWriter, Purpose},
+    writer::{FileWriter, Purpose, Threads},
 };
 use crate::{
     EncodedFile, Fixed, FormatError, Rows,
@@ -26,46 +26,59 @@ const PERHAPS_LATE_AFTER: Nanos = 3 * SECOND;
 /// Fewer other rows are read with the late ones at less cost than that of another row group.
 const TIMELY_ROWS_MIN: usize = 1024;
 
+/// How a flush is encoded.
+#[derive(Clone, Copy)]
+pub struct FlushOptions<'a> {
+    /// It then does less work, and leaves out the bloom filters. The file's first merge makes up for that.
+    pub is_degraded: bool,
+    /// Whether logs get the [`Sentences`] of their bodies, unless it is degraded. Another thread cuts those meanwhile.
+    pub has_sentences: bool,
+    /// With this, logs of equal times keep their order, and late rows lie apart.
+    pub began: Option<Nanos>,
+    pub threads: Threads<'a>,
+}
+
+impl Default for FlushOptions<'_> {
+    fn default() -> Self {
+        Self {
+            is_degraded: false,
+            has_sentences: false,
+            began: None,
+            threads: &|work| work(),
+        }
+    }
+}
+
 /// One sorted file of all of `batches`, which must be of one signal and hold at least one row.
-///
-/// A flush that `is_degraded` does less work, and leaves out the bloom filters. The file's first
-/// merge makes up for that.
-///
-/// Logs of equal times keep their order, and late rows lie apart, if the flush says when it `began`.
+pub fn encode_flush_with(
+    batches: &[Rows],
+    lineage: &Lineage,
+    options: FlushOptions,
+) -> Result<EncodedFile, FormatError> {
+    let signal = batches[0].signal();
+    let purpose = if options.is_degraded {
+        Purpose::DegradedFlush
+    } else if options.has_sentences && signal == Signal::Logs {
+        Purpose::FlushWithSentences
+    } else {
+        Purpose::Flush
+    };
+    encode(batches, Fixed::of(signal), lineage, purpose, options)
+}
+
+/// The same on one thread, and without sentences.
 pub fn encode_flush(
     batches: &[Rows],
     lineage: &Lineage,
     is_degraded: bool,
     began: Option<Nanos>,
 ) -> Result<EncodedFile, FormatError> {
-    let purpose = if is_degraded {
-        Purpose::DegradedFlush
-    } else {
-        Purpose::Flush
+    let options = FlushOptions {
+        is_degraded,
+        began,
+        ..FlushOptions::default()
     };
-    encode(
-        batches,
-        Fixed::of(batches[0].signal()),
-        lineage,
-        purpose,
-        began,
-    )
-}
-
-/// The same for logs, with the [`Sentences`] of their bodies. A second thread cuts those meanwhile.
-pub fn encode_flush_with_sentences(
-    batches: &[Rows],
-    lineage: &Lineage,
-    began: Option<Nanos>,
-) -> Result<EncodedFile, FormatError> {
-    let columns = Fixed::of(Signal::Logs);
-    encode(
-        batches,
-        columns,
-        lineage,
-        Purpose::FlushWithSentences,
-        began,
-    )
+    encode_flush_with(batches, lineage, options)
 }
 
 /// The same for rows that came in no request.
@@ -78,7 +91,7 @@ pub(super) fn encode(
     columns: &[Fixed],
     lineage: &Lineage,
     purpose: Purpose,
-    began: Option<Nanos>,
+    FlushOptions { began, threads, .. }: FlushOptions,
 ) -> Result<EncodedFile, FormatError> {
     let mut counts = KeyCounts::default();
     for rows in batches {
@@ -108,12 +121,6 @@ pub(super) fn encode(
     let sources: Vec<_> = sources.iter().collect();
 
     let mut writer = FileWriter::new(schema, purpose);
-    let append = |writer: &mut FileWriter, mut rest: &[RowRef]| {
-        while !rest.is_empty() {
-            rest = writer.append(&sources, rest)?;
-        }
-        Ok::<_, FormatError>(())
-    };
     let mut late = began.map_or_else(Vec::new, |began| take_late(&mut places, began));
     if let Purpose::FlushWithSentences = purpose {
         let runs = || places.chunks(Sentences::ROWS_MAX);
@@ -129,12 +136,7 @@ pub(super) fn encode(
             let cutting = std::thread::Builder::new()
                 .name("sentences".into())
                 .spawn_scoped(scope, cut);
-            for (number, run) in runs().enumerate() {
-                if number > 0 {
-                    writer.close_group()?;
-                }
-                append(&mut writer, run)?;
-            }
+            writer.append_all(&sources, runs(), &late, threads)?;
             // Without them the file is as good, and its home cuts them.
             Ok::<_, FormatError>(
                 cutting
@@ -144,13 +146,9 @@ pub(super) fn encode(
             )
         })?;
     } else {
-        append(&mut writer, &places)?;
+        writer.append_all(&sources, [&places[..]], &late, threads)?;
     }
-    if !late.is_empty() {
-        writer.begin_late_rows()?;
-        append(&mut writer, &late)?;
-        places.append(&mut late);
-    }
+    places.append(&mut late);
     let mut firsts = vec![0];
     for (batch, rows) in batches.iter().enumerate() {
         firsts.push(firsts[batch] + rows.len() as u32);

@@ -69,6 +69,14 @@ impl KeyCounts {
         }
     }
 
+    pub fn add_all(&mut self, other: &Self) {
+        for map in AttributeMap::ALL {
+            for (key, count) in &other.counts[map as usize] {
+                self.add(map, key, *count);
+            }
+        }
+    }
+
     /// For rows that are in no file yet. Resources are left to the first merge.
     pub fn add_attributes_of(&mut self, table: &Table) {
         let pairs = table.attribute_map(AttributeMap::Attributes);

@@ -53,7 +53,7 @@ mod whole_file;
 mod writer;
 
 pub use cover::index_and_roll_up;
-pub use flush::{encode_file, encode_flush, encode_flush_with_sentences};
+pub use flush::{FlushOptions, encode_file, encode_flush, encode_flush_with};
 pub use footer::{Footer, Group, Segment};
 pub use lineage::{Described, describe, lineage_at, lineage_in};
 pub use merge::{

@@ -213,6 +213,29 @@ fn a_merge_leaves_no_trace_of_a_degraded_flush() {
 }
 
 #[test]
+fn a_flush_has_the_same_bytes_on_any_number_of_threads() {
+    let (sent, batches) = random_batches(6, 40_000);
+    let flush = |count: usize, began| {
+        let threads = |work: &(dyn Fn() + Sync)| {
+            std::thread::scope(|scope| (0..count).for_each(|_| drop(scope.spawn(work))))
+        };
+        let options = FlushOptions {
+            began,
+            threads: &threads,
+            ..FlushOptions::default()
+        };
+        encode_flush_with(&batches, &Lineage::default(), options)
+    };
+    for began in [None, Some(HOUR)] {
+        let [one, four] = [1, 4].map(|count| stored(&flush(count, began).unwrap()));
+        assert!(one.1 == four.1);
+        assert!(verify_checksums(&four.0, &four.1).unwrap().groups().len() > 4);
+    }
+    assert_same(read_spans(&stored(&flush(4, None).unwrap())), sent);
+    assert!(flush(0, None).is_err(), "a file lacks row groups");
+}
+
+#[test]
 fn late_rows_lie_apart_beside_the_footer_and_a_merge_leaves_no_trace_of_that() {
     let (sent, batches) = random_batches(5, 30_000);
     let flush = |began| stored(&encode_flush(&batches, &Lineage::default(), false, began).unwrap());

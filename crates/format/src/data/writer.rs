@@ -1,9 +1,12 @@
 //! Writes rows that are already in order as one Parquet file, and our footer.
 
+mod all_at_once;
+
 use std::collections::BTreeSet;
 
 use stratum_model::{Kind, MINUTE, Signal, TimeRanges, checksum};
 
+pub use self::all_at_once::Threads;
 use super::{
     chunk_list::ChunkList,
     chunk_writer::{EncodedChunk, Paging},
@@ -156,16 +159,21 @@ impl FileWriter {
         places: &'p [RowRef],
     ) -> Result<&'p [RowRef], FormatError> {
         stratum_memory::job::checkpoint();
-        let mut rest = places;
-        while let count @ 1.. = self.admit_segment(sources, rest) {
-            rest = &rest[count..];
-        }
-        self.open_group
-            .append(sources, &places[..places.len() - rest.len()]);
+        let (admitted, rest) = places.split_at(self.admit(sources, places));
+        self.open_group.append(sources, admitted);
         if !rest.is_empty() {
             self.close_group()?;
         }
         Ok(rest)
+    }
+
+    /// Counts as many of `places` into the open group as fit, and says how many did.
+    fn admit(&mut self, sources: &[&Source], places: &[RowRef]) -> usize {
+        let mut admitted = 0;
+        while let count @ 1.. = self.admit_segment(sources, &places[admitted..]) {
+            admitted += count;
+        }
+        admitted
     }
 
     /// Counts the first stretch of `places` into the open group, as far as it fits, and says how
@@ -335,13 +343,6 @@ impl FileWriter {
         self.group_bytes = self
             .group_bytes
             .max(std::mem::take(&mut self.open_weight) as u32);
-        Ok(())
-    }
-
-    /// The rows from here on are late, and their order starts again. There must be some before and after.
-    pub fn begin_late_rows(&mut self) -> Result<(), FormatError> {
-        self.close_group()?;
-        self.first_late_group = Some(self.groups.len());
         Ok(())
     }
 

@@ -377,3 +377,52 @@ async fn only_a_large_flush_at_the_feature_level_stores_its_sentences() {
         assert_eq!(sentences.is_some(), is_stored, "{level} {logs}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn what_a_busy_store_has_encoded_early_is_uploaded_only_if_it_is_all_new() {
+    let (cluster, tenant) = (Cluster::new().await, Tenant::default());
+    let (catalog, mut flusher) = (&cluster.catalog, cluster.flusher());
+    flusher.encoding = CpuPool::new(4);
+    let flush = async |requests: &[i64]| {
+        let request = |&number: &i64| {
+            let times = (0..20_000).map(|it| cluster.now - number * 100_000 + 2 * it);
+            cluster.member_at(catalog.clock().unwrap(), &Vec::from_iter(times))
+        };
+        let (members, answers): (Vec<_>, Vec<_>) = requests.iter().map(request).unzip();
+        flusher.flush(&tenant, members).await;
+        for answer in answers {
+            answer.wait().await.unwrap();
+        }
+        let uploads = flusher.store.list(Kind::Data).count().await as u64;
+        let (files, rows) = cluster.stored().await;
+        assert_eq!(uploads, files);
+        (
+            rows / 20_000,
+            flusher
+                .was_all_new
+                .load(std::sync::atomic::Ordering::Relaxed),
+        )
+    };
+    assert_eq!(flush(&[1]).await, (1, true));
+
+    let snapshot = catalog.snapshot(None).await.unwrap();
+    let file = snapshot
+        .uncovered(&tenant, Signal::Logs, TimeRange::ALL)
+        .next();
+    let of_another_tenant = Entry {
+        object: (catalog.new_object(&"busy".parse().unwrap(), Kind::Data)).unwrap(),
+        rows: 1 << 30,
+        ..Entry::clone(&file.unwrap())
+    };
+    catalog
+        .commit(of_another_tenant, Arc::default())
+        .await
+        .unwrap();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(catalog.is_busy());
+
+    assert_eq!(flush(&[2, 3]).await, (3, true));
+    assert_eq!(flush(&[3, 4]).await, (4, false));
+    assert_eq!(flush(&[5]).await, (5, true));
+    assert_eq!(flush(&[1, 5]).await, (5, false));
+}

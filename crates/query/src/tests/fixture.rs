@@ -16,8 +16,8 @@ use datafusion::{
 use rand::{SeedableRng, rngs::SmallRng};
 use stratum_catalog::{Catalog, CommitOutcome, SwapOutcome};
 use stratum_format::{
-    AttributeMap, Column, EncodedFile, MergeOptions, RowsBuilder, encode_flush,
-    encode_flush_with_sentences, merge_files, merge_indexes, merge_rollups,
+    AttributeMap, Column, EncodedFile, FlushOptions, MergeOptions, RowsBuilder, encode_flush,
+    encode_flush_with, merge_files, merge_indexes, merge_rollups,
 };
 use stratum_model::*;
 use stratum_sql::HasToken;
@@ -181,7 +181,15 @@ impl Fixture {
         self.records.extend(records);
         let (rows, lineage) = ([builder.finish()], Default::default());
         let file = match self.has_sentences && signal == Signal::Logs {
-            true => encode_flush_with_sentences(&rows, &lineage, began),
+            true => encode_flush_with(
+                &rows,
+                &lineage,
+                FlushOptions {
+                    has_sentences: true,
+                    began,
+                    ..Default::default()
+                },
+            ),
             false => encode_flush(&rows, &lineage, self.is_degraded, began),
         };
         let file = file.unwrap();
