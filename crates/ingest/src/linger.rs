@@ -29,8 +29,9 @@ use tokio::time::Instant;
 /// The whole cluster's budget, in flushes for each flush interval: 11 a second by default. One
 /// client that never pauses makes 7 on S3. Each costs about $25 a month there, with its commit.
 const FLUSHES_PER_INTERVAL: f64 = 4.4;
-/// The budget is also a flush for so many records, which is more from 176,000 a second on.
-const RECORDS_PER_FLUSH: f64 = 16_000.0;
+/// The budget is also a flush for so many records, which is more from 352,000 a second on. With half as many,
+/// acks would be quicker, but every query of the last minute would have twice the files.
+const RECORDS_PER_FLUSH: f64 = 32_000.0;
 /// The default. A longer interval makes flushes fewer in proportion, at any rate.
 const USUAL_INTERVAL: Duration = Duration::from_millis(400);
 /// Batches wait in earnest only if the cluster's requests are this many times the budget.
@@ -172,7 +173,7 @@ mod tests {
     async fn a_large_store_flushes_more_often() {
         let (flushes, longest) = play(3, 490.0, 1_900_000.0).await;
         assert!(
-            (80..=118).contains(&flushes) && longest <= 70,
+            (45..=59).contains(&flushes) && longest <= 130,
             "{flushes}, {longest} ms"
         );
     }
