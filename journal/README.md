@@ -37,12 +37,14 @@ These eight, in order, explain why Stratum has its shape.
 |---|---|
 | [ingest.md](ingest.md), [write-cost.md](write-cost.md) | decoding, admission and acks; what a record costs to write |
 | [acks.md](acks.md) | flushing at once while a budget of PUTs lasts |
+| [acks-at-scale.md](acks-at-scale.md) | hedges, threads and more flushes for a busy store; why resources are not cached |
 | [quick-acks.md](quick-acks.md), [admission.md](admission.md), [compactor-cpu.md](compactor-cpu.md) | files that travel inside their commits; whom to refuse under overload; the compactor's profile |
 | [retries.md](retries.md) | which repeats are retries, and where their ids are kept |
 | [record-ids.md](record-ids.md) | ids of 128 bits that last as long as their rows |
 | [ledger.md](ledger.md) | each row that is left out as a retry spends one stored copy |
 | [one-rule-for-retries.md](one-rule-for-retries.md) | ids give the evidence and rows the count, which replaced that ledger |
 | [id-window.md](id-window.md), [id-window-attack.md](id-window-attack.md) | stored rows answer old retries, so that most ids expire; what an independent test of that found |
+| [ids-written-once.md](ids-written-once.md) | keeping late ids apart, so that the others are never merged |
 | [registrars.md](registrars.md), [retry-floods.md](retry-floods.md) | taking ids out of the leader; why retries fed themselves, and the limits that answer it |
 | [overload.md](overload.md) | keeping acks up when five times too much is offered |
 
