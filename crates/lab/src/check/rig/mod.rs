@@ -275,7 +275,7 @@ impl Rig {
         let (data, derived) = (
             self.bucket.list(&["data"]).await?,
             self.bucket
-                .list(&["index", "rollup", "summary", "tombstones"])
+                .list(&["index", "rollup", "summary", "timeline", "tombstones"])
                 .await?,
         );
         let Some((before, status)) = before.zip(load.status_of_all_tenants().await) else {
