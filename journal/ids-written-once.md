@@ -31,12 +31,15 @@ An id takes 18.0 bytes at rest. Each row is one run of an unoptimized build on a
 |---|---|--:|--:|--:|--:|
 | 1 s | levels | 53.5; 78.2 | 213 | 58 | 3.7 |
 | 1 s | **lanes** | **18.4; 19.1** | 135 | 61 | 4.8 |
+| 10 s | levels | 54.8; 90.1 | 236 | 58 | 3.8 |
+| 10 s | **lanes** | **18.3; 19.0** | 135 | 61 | 9.2 |
 
 So 403 MB/s should become about 100 (computed). That has not been seen on a cluster, nor for an hour, nor for the ids of blocks.
 
 ## What it costs
 
-- **A late id meets a segment in each lane that covers its time.** That was one more GET with an empty cache. Senders whose delays differ by ten seconds need four to six lanes (computed).
+- **A late id meets a segment in each lane that covers its time.** With an empty cache that was one more GET in two lanes, and five more in the four lanes that a spread of ten seconds takes.
+  The segments are read at once, so it costs requests and not rounds. Cached filters avoid both.
 - **A segment is as large as its memtable made it.** A memtable holds several kinds and families, so a real store may have up to four times the objects (computed), which sweeps and recoveries must list. Bulks under 32,768 ids are merged as before.
 - With more overlap than eight lanes take, or times in no order, ids are merged in levels as before.
 - Release 0.3's `stratum recover` does not know of lanes. It gives right answers, but leaves much to merge.
