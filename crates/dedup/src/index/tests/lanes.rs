@@ -61,7 +61,7 @@ async fn no_id_is_missed_through_lanes_failures_takeovers_recoveries_and_expiry(
             all[IdKind::Record] = all[IdKind::Record].merged(&new[IdKind::Record]);
             leader.ledger.write(&leader.index, &[&new], leader.now);
             leader.now.uptime += Duration::from_secs(300);
-            leader.now.dropped_before = (round - 60).max(0) * 150 << 26;
+            leader.now.dropped_before = ((round - 60).max(0) * 150) << 26;
             *leader.bucket.writes_left.lock() = Some(random.random_range(0..20));
             leader.archive().await.ok();
             *leader.bucket.writes_left.lock() = None;
