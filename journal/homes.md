@@ -57,7 +57,8 @@ The build was barely optimized and the machine was full, so the counts mean more
 | `id-search` | 3.0, 3.1 | 102, 101 | 5.4, 5.3 | 33, 37 | 222, 227 |
 
 Pages take about half the bytes, since a range is cached on one node for all: 63% came from caches, against 47%. **At this size they take 10 to 50% more CPU, and no wait is clearly shorter.**
-I had guessed that traces would save a round. They saved next to none, and the search for traces was slower, for a reason that was not traced.
+I had guessed that traces would save a round, and they saved next to none. So a later build asked only for traces, both ways at the same time, with about 150 searches each (m).
+Those took 3.4 and 3.0 rounds, and their p50 was 234 and 226 ms, so the gap above did not recur. But their p99 was **748 and 1,008 ms**, and that of an old trace 253 and 324. The slowest waited mostly for peers.
 
 - **A huge file.** A home takes 8 tasks of 2 MB for each core, and other nodes take the rest. A stolen morsel costs a round for its footer, in which four cores would have read 36 MB (c), so stealing sooner would gain little.
 - **`--fan-out-above` counts files' sizes,** since the choice now comes before any footer is known. So a small store still asks nobody.
