@@ -1,8 +1,8 @@
 //! Merges many states of percentiles: one group after another, and ranges of groups on all cores.
 //!
 //! A day's latency of 3,000 services is tens of millions of counts, which come an hour at a time. Added as
-//! they come, each goes to a histogram that has left the processor's cache. So states are only collected, at
-//! under three bytes a count, and then each group's are added up in one array.
+//! they come, they would keep one core busy for a quarter of a second. So states are only collected, at under
+//! three bytes a count, and are added up later by tasks that share no group. journal/adding-up.md has the numbers.
 
 use std::{mem::take, ops::Range, sync::Arc};
 
