@@ -87,6 +87,7 @@ These eight, in order, explain why Stratum has its shape.
 |---|---|
 | [id-index.md](id-index.md) | finding a trace or an id anywhere in history |
 | [index-probes.md](index-probes.md), [rounds-for-rows.md](rounds-for-rows.md) | reading an index without its footer; counting beside the waves |
+| [trace-search.md](trace-search.md) | what a search for traces waited for: a hedging threshold that oscillated, and one thread |
 | [pages-from-lists.md](pages-from-lists.md) | the newest and the slowest rows, from the lists of their terms and each count's longest span |
 | [rollups.md](rollups.md) | counts without reading rows, and remembered partial results |
 | [summaries.md](summaries.md) | exact counts of words, phrases and fields, without reading rows |
@@ -94,6 +95,7 @@ These eight, in order, explain why Stratum has its shape.
 | [summary-cost.md](summary-cost.md) | the bytes and CPU that summaries take, and the rewrites that were saved to pay for them |
 | [attribute-names.md](attribute-names.md) | summaries of millions of attribute names |
 | [cheap-counts.md](cheap-counts.md) | what counts and percentiles cost, caches keyed by what is read, and the old edge of exact bounds |
+| [adding-up.md](adding-up.md) | filtering rollups first, percentiles on all cores, and a negation as the total less the term |
 | [counts-by-object.md](counts-by-object.md), [segments-at-home.md](segments-at-home.md), [regexes-on-templates.md](regexes-on-templates.md) | terms cached by object; a busy service's counts on all nodes; a DFA over templates |
 | [timelines.md](timelines.md) | counting the edges of exact ranges from codes in order of time, and why those objects can simply be dropped |
 | [rows-by-counts.md](rows-by-counts.md) | finding the newest and the slowest rows through summaries |
