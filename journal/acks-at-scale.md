@@ -30,6 +30,9 @@ With many ingesters the same budget means longer waits: eleven wait nearly the w
 - **Threads** take whole row groups, after one pass has cut them. The file has the same bytes on any number, and one thread runs the same code. Helpers are only the encoding pool's idle threads, and share the job's account of memory.
   A fifth of a flush cannot be shared (measured).
 
+One local run of each build, at 260,000 records a second on two nodes, shows only that this path works. Acks were 901 / 6,075 ms before and 579 / 1,139 after, but the machine's load differed.
+A record cost 30 µs before and **38 after**. The later build also stores sentences and timelines, and the earlier one fell behind with its merges, so what these measures cost in CPU is not known.
+
 ## The MD5 that nobody read
 
 Every upload was hashed, in case its reply did not say how the object is kept. It is now hashed only if that happens, and from the start if the last reply needed it.
