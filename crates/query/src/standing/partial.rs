@@ -31,7 +31,8 @@ pub(super) async fn hold(
 ) -> Result<Held> {
     let (mut held, memory) = (Vec::new(), query.reserve("standing result"));
     while let Some(batch) = results.try_next().await? {
-        let mut fits = memory.try_grow(bytes_of(&batch)).is_ok();
+        let bytes = bytes_of(&batch);
+        let mut fits = bytes <= bytes_max && memory.try_grow(bytes).is_ok();
         held.extend(Some(batch).filter(|it| it.num_rows() > 0));
         if fits && memory.size() > bytes_max {
             held = reduced(query, request, held).await;
