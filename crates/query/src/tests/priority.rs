@@ -14,7 +14,7 @@ use tokio::{
 };
 
 use super::fixture::{Fixture, config, lines};
-use crate::{Config, Engine, SqlRequest};
+use crate::{Config, Engine, QueryError, SqlRequest};
 
 const ROUND_TRIP: Duration = Duration::from_millis(100);
 
@@ -91,4 +91,31 @@ async fn a_query_that_has_waited_takes_a_new_snapshot_unless_it_named_one() {
         let batches = answer.await.unwrap().unwrap().value.batches;
         assert_eq!(lines(&batches), [count]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_goes_to_the_back_by_its_plan_however_little_it_has_used() {
+    let mut fixture = Fixture::new(1).await;
+    for minute in 0..20 {
+        (fixture.flush(Signal::Logs, 5000, minute..minute + 1, 1_000_000)).await;
+    }
+    // Nobody drives it, so whatever goes there never ends.
+    let stopped = Builder::new_current_thread().build().unwrap();
+    let config = Config {
+        large_queries: Some(stopped.handle().clone()),
+        large_query_cpu: Duration::MAX,
+        cache_bytes: 0,
+        ..config()
+    };
+    fixture.fan_out_with([], config);
+    for (scans, is_large) in [(1, false), (100, true)] {
+        let each = vec!["SELECT max(trace_id), max(span_id), max(body) FROM logs"; scans];
+        let request = SqlRequest {
+            timeout: Duration::from_secs(5),
+            ..Fixture::request(&each.join(" UNION ALL "))
+        };
+        let answer = fixture.engine.sql(&Tenant::default(), request).await;
+        assert_eq!(answer.err(), is_large.then_some(QueryError::Deadline));
+    }
+    stopped.shutdown_background();
 }
