@@ -83,12 +83,6 @@ impl Shape {
         let is_long = !rest.is_empty() && rest.max.saturating_sub(rest.min) >= MINUTE;
         (self == Self::Groups && is_long).then_some(rest)
     }
-
-    /// Whether it pays to scan only the `rest`. A cut within a period is an edge, which is cheap only
-    /// among the newest rows.
-    pub fn is_cheap_rest(self, rest: TimeRange, now: Nanos) -> bool {
-        self != Self::Groups || rest.whole_windows(PERIOD) == rest || rest.min >= now - PERIOD
-    }
 }
 
 impl Basis {

@@ -1,7 +1,7 @@
 //! What a panel's requests have in common.
 
 use stratum_catalog::Catalog;
-use stratum_model::{Digest, Kind, Nanos, Tenant};
+use stratum_model::{Digest, Kind, Tenant};
 use stratum_plan::{
     Output, ScanRequest,
     standing::{Basis, Shape},
@@ -13,8 +13,6 @@ pub(super) struct Key {
     /// The same on every node: the tenant, the range's magnitude, and the request without its times.
     pub bytes: Vec<u8>,
     pub digest: Digest,
-    /// When it was asked.
-    pub now: Nanos,
 }
 
 /// A request whose result may be kept, as one query asks it.
@@ -33,7 +31,7 @@ impl Key {
         let mut bytes = format!("{tenant} {} ", length.max(1).ilog2()).into_bytes();
         bytes.append(&mut unfinished(request.timeless()).encode());
         let digest = Digest::of(("standing", tenant, &bytes));
-        Some(Self { bytes, digest, now })
+        Some(Self { bytes, digest })
     }
 }
 

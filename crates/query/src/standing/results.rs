@@ -216,10 +216,8 @@ impl Results {
                 Shape::Groups | Shape::OtherRows => (batches.clone(), wanted.times.min),
             };
             let mut arrivals = None;
-            let arrived_rows = |TopUp { kept, rest }| {
-                if !rest.is_empty() && !asked.shape.is_cheap_rest(rest, asked.key.now) {
-                    return None;
-                } else if basis.version == wanted.version {
+            let arrived_rows = |TopUp { kept, .. }| {
+                if basis.version == wanted.version {
                     return Some(0);
                 }
                 // A fresh run would read all of those.

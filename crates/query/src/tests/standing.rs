@@ -211,6 +211,20 @@ async fn a_later_viewer_reads_only_what_has_arrived_and_tenants_share_nothing() 
     }
 }
 
+/// In an overload, the `now` at which an exact range ends is long past when its query runs.
+#[tokio::test]
+async fn exact_bounds_are_topped_up_however_late_their_queries_run() {
+    let mut fixture = Fixture::new(1).await;
+    fixture.keep_results(0, standing(STANDING_BYTES)).await;
+    fixture.flush(Signal::Logs, 9000, 0..20, 200).await;
+    for (viewer, delay) in (0..5).map(|it| (it, it * 700_000_123)) {
+        fixture.flush(Signal::Logs, 1000, 14..17, 200).await;
+        let sql = &fixture.panels(1 + delay, 15 * MINUTE + 1 + delay)[0];
+        assert_eq!(fixture.is_topped_up(sql).await, viewer > 0, "{viewer}");
+        assert!(compare(&fixture, &fixture.plain(), sql).await);
+    }
+}
+
 #[tokio::test]
 async fn viewers_who_come_together_wait_for_the_first() {
     let mut fixture = Fixture::new(1).await;
