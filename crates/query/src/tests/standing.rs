@@ -83,7 +83,7 @@ async fn answer_at(engine: &Engine, sql: &str, snapshot: Option<SnapshotNumber>)
 
 async fn check(seed: u64) {
     let mut fixture = Fixture::new(seed).await;
-    (fixture.has_late_rows, fixture.nests) = (seed % 2 == 0, seed % 3 == 0);
+    (fixture.has_late_rows, fixture.nests) = (seed.is_multiple_of(2), seed.is_multiple_of(3));
     // The small limit is passed by some results, and by others only before they are reduced.
     let bytes = [STANDING_BYTES, STANDING_BYTES, 6000][seed as usize % 3];
     let config = Config {
