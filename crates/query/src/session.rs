@@ -283,6 +283,19 @@ impl Host for Session {
         }
     }
 
+    fn large_scan(
+        &self,
+        request: ScanRequest,
+        counters: Arc<Counters>,
+    ) -> BoxStream<'static, Result<RecordBatch>> {
+        match self.scans {
+            Scans::Standing(_) => {
+                visible::partial_results(&self.query, self.filtered(request), self.shown(counters))
+            }
+            _ => self.scan(request, counters),
+        }
+    }
+
     fn rows_expected(&self, request: &ScanRequest) -> u64 {
         let Execution {
             snapshot, tenant, ..

@@ -16,6 +16,16 @@ pub trait Host: Send + Sync {
         counters: Arc<Counters>,
     ) -> BoxStream<'static, Result<RecordBatch>>;
 
+    /// The same, for a statement that is large. Its results are not kept for other statements, and a slice of
+    /// a shuffle is read by the node that it was given to.
+    fn large_scan(
+        &self,
+        request: ScanRequest,
+        counters: Arc<Counters>,
+    ) -> BoxStream<'static, Result<RecordBatch>> {
+        self.scan(request, counters)
+    }
+
     /// A guess at how many rows pass its predicate, good for comparing two requests.
     fn rows_expected(&self, request: &ScanRequest) -> u64;
 

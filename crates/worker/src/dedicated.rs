@@ -171,7 +171,7 @@ impl Dedicated {
 
 fn open(host: &dyn Host, request: &[u8]) -> Result<HeldScan> {
     let counters = Arc::default();
-    let results = Results::Coming(host.scan(checked(request)?, Arc::clone(&counters)));
+    let results = Results::Coming(host.large_scan(checked(request)?, Arc::clone(&counters)));
     Ok(HeldScan { results, counters })
 }
 
