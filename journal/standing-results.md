@@ -36,7 +36,7 @@ A burst's CPU is what the log charges to all queries in 20 s around the second r
 | the first form, on a starved machine | round | 12.7 | 6; 1,790, 3,363 | 10,356, 17,814 | 85%, and 12% on empty nodes |
 | b: neither | exact | collapsed | 26; 26,380, 41,118 | 14,617, 24,477 | |
 | b: the second form | exact | collapsed | 19; 20,817, 34,636 | 16,063, 23,007 | about 15% |
-| **the final form,** with other changes to scans, on a quieter machine | exact | 20.4 | 10; 55, 173 | 105, 976 | 88% |
+| **the final form,** with other changes to scans, on a quieter machine | exact | 20.8 | 10; 55, 173 | 105, 976 | 88% |
 
 So a burst with round bounds takes half the CPU that shared runs did. **Empty nodes were not shown to gain:** their first burst took 12.6 CPU-seconds against 13.4, and waited longer. With exact bounds each viewer still reads its own old edge.
 
