@@ -8,8 +8,8 @@
 set -euo pipefail
 folder=$1
 shift
-# The nodes' caches and most of the month are in memory.
+# The recording fills the disk, so the month and the nodes' caches share the memory.
 export TMPDIR=${IN_MEMORY:-/dev/shm}
 exec "$folder/stratum-past" --binary "$folder/stratum" \
     --keep "${ON_DISK:-/tmp}/stratum-past" --keep-month "$TMPDIR/stratum-past" \
-    --slowdown 3 --warm-up 20s --duration 50s --cache-size 5GiB --check-each 0 "$@"
+    --slowdown 3 --warm-up 20s --duration 50s --cache-size 2GiB --check-each 0 "$@"

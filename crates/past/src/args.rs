@@ -40,7 +40,7 @@ pub struct Args {
     /// Where the month and the recording are kept between runs.
     #[arg(long, default_value = "target/true-rate")]
     pub keep: PathBuf,
-    /// Keep most of the month in this folder instead, such as one on another disk.
+    /// Keep the month in this folder instead, such as one on another disk.
     #[arg(long)]
     pub keep_month: Option<PathBuf>,
     /// Only make those.
@@ -222,9 +222,10 @@ impl Args {
     }
 
     pub fn month_folders(&self) -> Folders {
+        let parent = self.keep_month.as_ref().unwrap_or(&self.keep);
         Folders {
-            month: self.keep_month.as_ref().unwrap_or(&self.keep).join("month"),
-            dense: self.keep.join("dense"),
+            month: parent.join("month"),
+            dense: parent.join("dense"),
         }
     }
 

@@ -23,7 +23,7 @@ pub const FILE_BYTES: u64 = 256 << 20;
 /// The most postings or cells that it lets a part of an index or a summary have.
 pub const PART_ROWS: u64 = 48_000_000;
 
-/// They may lie on different disks.
+/// Where the month's objects are kept.
 pub struct Folders {
     pub month: PathBuf,
     /// The data files and timelines of the dense stretches, which only the edges of ranges read.
