@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use rand::distr::{Alphanumeric, SampleString};
 use serde_json::json;
 use stratum_lab::{
     cluster::{Port, Store},
@@ -13,6 +14,9 @@ use tokio::{io::AsyncWriteExt, net::TcpStream};
 use super::{SECRETS, leaky, purge_the_secret, until_purge_is};
 use crate::bed::{Bed, eventually, forgetful_node, metric};
 use crate::records::{DAY, log, logs_of, now};
+
+/// Their bodies are several times the memory of a small node's cache.
+const NOISY_LOGS: u64 = 800;
 
 /// As they are, or in any zstd frame among them, at any depth.
 fn has_the_secret(bytes: &[u8]) -> bool {
@@ -72,7 +76,11 @@ async fn nothing_is_left_of_an_erased_secret() {
             .env("STRATUM_CACHE_SIZE", "700MiB")
             .flag("slow-query", "0s")
     };
-    let bed = Bed::start([node("query,ingest"), node("query,compact,catalog")]).await;
+    // It reads everything itself, and its cache soon overflows to the disk.
+    let small = node("query")
+        .env("STRATUM_MEMORY", "256MiB")
+        .flag("fan-out-above", "1TiB");
+    let bed = Bed::start([node("query,ingest"), node("query,compact,catalog"), small]).await;
     let old = now() / DAY * DAY - 2 * DAY + now() % 1_000_000;
     for (part, service) in (0..).zip(["pay", "shop", "pay"]) {
         bed.store(&leaky(service, old + part * 1_000_000, 40_000))
@@ -86,6 +94,16 @@ async fn nothing_is_left_of_an_erased_secret() {
         metric(&bed, "stratum_catalog_logged_files_total").await
     };
     eventually("a file is logged", send_batch, |it| *it > 0).await;
+    let read_bodies = async |services| {
+        let sql = format!("SELECT max(length(body)) FROM logs WHERE service IN ({services})");
+        bed.client(2).sql(&sql).await.unwrap()
+    };
+    read_bodies("'pay', 'shop'").await;
+    let noise = || log(now(), &Alphanumeric.sample_string(&mut rand::rng(), 50_000));
+    for _ in 0..NOISY_LOGS / 50 {
+        bed.store(&logs_of("noise", (0..50).map(|_| noise()))).await;
+        read_bodies("'noise'").await;
+    }
     let expected = ["data", "disk", "summary"].map(str::to_owned).into();
     eventually(
         "it has spread",
@@ -107,7 +125,7 @@ async fn nothing_is_left_of_an_erased_secret() {
     assert_eq!(places_with_the_secret(&bed).await, BTreeSet::new());
     let counts =
         "SELECT count(*), count(body), count(*) FILTER (WHERE body = 'charged nobody') FROM logs";
-    let kept = 108_000 + 461 * batches;
+    let kept = 108_000 + 461 * batches + NOISY_LOGS;
     assert_eq!(
         bed.rows(counts).await,
         json!([[kept, kept, 12_000 + 51 * batches]])
