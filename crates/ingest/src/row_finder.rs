@@ -24,6 +24,7 @@ mod reader;
 mod wanted;
 
 use std::{
+    collections::BTreeSet,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -312,11 +313,15 @@ impl Lookup<'_> {
         let reads = files.iter().map(|it| (it, reader.hits(it, wanted).boxed()));
         let mut unreadable = read_all(reads.collect(), |it| hits.extend(it)).await;
 
-        let own = self.own_fingerprints(sought.clone(), &hits).await?;
-        let mut equal = EqualRows::of(own.iter().flatten());
         let (purges, groups): (Vec<_>, Vec<_>) = hits
             .iter()
             .partition(|it| it.file.object.kind == Kind::Tombstones);
+        let mut tombstones = Vec::<(_, u64)>::new();
+        let reads = (purges.iter()).map(|it| (&it.file, reader.tombstones_of(it).boxed()));
+        unreadable.extend(read_all(reads.collect(), |it| tombstones.extend(it)).await);
+        let contents = tombstones.iter().map(|it| it.1).collect();
+        let own = (self.own_fingerprints(sought.clone(), &hits, contents)).await?;
+        let mut equal = EqualRows::of(own.iter().flatten());
         let reads = (groups.iter()).map(|it| {
             (
                 &it.file,
@@ -325,13 +330,7 @@ impl Lookup<'_> {
         });
         let add = |stored: Arc<Vec<_>>| stored.iter().for_each(|it| equal.add(*it));
         unreadable.extend(read_all(reads.collect(), add).await);
-        let reads = (purges.iter()).map(|it| (&it.file, reader.tombstones_of(it).boxed()));
-        let add = |stored: Vec<(_, _)>| {
-            stored
-                .into_iter()
-                .for_each(|it| equal.add_purged(it.0, it.1))
-        };
-        unreadable.extend(read_all(reads.collect(), add).await);
+        (tombstones.into_iter()).for_each(|it| equal.add_purged(it.0, it.1));
         let purged_keys = purges
             .iter()
             .flat_map(|it| &it.keys)
@@ -352,19 +351,17 @@ impl Lookup<'_> {
         &self,
         sought: Arc<[SoughtRows]>,
         hits: &[Hit],
+        purged_contents: BTreeSet<u64>,
     ) -> Result<Vec<Vec<Sought>>, WriteError> {
         if hits.is_empty() {
             return Ok(vec![Vec::new(); sought.len()]);
         }
         let mut keys = Vec::from_iter(hits.iter().flat_map(|it| &it.keys).copied());
-        let any_tombstones = hits
-            .iter()
-            .any(|it| it.file.object.kind == Kind::Tombstones);
         let (tenant, signal) = (self.answer.tenant.clone(), self.answer.signal);
         let job = move || {
             keys.sort_unstable();
             let of_request =
-                |it: &SoughtRows| it.fingerprints(&tenant, signal, &keys, any_tombstones);
+                |it: &SoughtRows| it.fingerprints(&tenant, signal, &keys, &purged_contents);
             sought.iter().map(of_request).collect()
         };
         self.finder.reader.cpu.run(&self.answer.tenant, job).await

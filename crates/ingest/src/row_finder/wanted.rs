@@ -9,8 +9,10 @@ use itertools::Itertools;
 use stratum_catalog::RowRange;
 use stratum_dedup::{Depth, Fingerprint, Fingerprinter, Gap, Probe, Sought};
 use stratum_format::{
-    Footer, Restored, Row, Rows, Severities, Tombstone, TombstoneBlock, TombstoneFooter,
+    Footer, Restored, Row, Rows, RowsBuilder, Severities, Tombstone, TombstoneBlock,
+    TombstoneFooter,
 };
+use stratum_logql::stored::{PUSHED_KEYS, PUSHED_LINE};
 use stratum_model::{
     Delivery, Entry, Kind, Nanos, Origin, Signal, Tenant, TimeRange, TimeRanges, UNKNOWN_SERVICE,
     Value, Version, attribute, checksum,
@@ -54,6 +56,22 @@ fn fingerprint_with(
         Restored::Log(log) => fingerprinter.log(origin, log, delivery),
         Restored::Span(span) => fingerprinter.span(origin, span, delivery),
     }
+}
+
+/// The content of the tombstone that a row would have had below feature level 3, if it was pushed to Loki's route.
+///
+/// Only tombstones are compared with this, and none of a later push has it. So lines that differ stay different
+/// rows, even if they are parsed alike.
+fn former_content(row: Row) -> Option<u64> {
+    let (origin, Restored::Log(mut log)) = row.restore()? else {
+        return None;
+    };
+    attribute(&log.attributes, PUSHED_KEYS)?;
+    (log.attributes).retain(|it| ![PUSHED_KEYS, PUSHED_LINE].contains(&&*it.0));
+    let mut former = RowsBuilder::new(Signal::Logs);
+    former.set_origin(&origin);
+    former.push_log(&log);
+    former.finish().iter().next().map(Tombstone::content_of)
 }
 
 /// The rows of one request that are sought.
@@ -115,13 +133,13 @@ impl SoughtRows {
         })
     }
 
-    /// Of those that have one of the sorted `keys`. Their contents are hashed only if there are `any_tombstones`.
+    /// Of those that have one of the sorted `keys`. Their contents are hashed only if there are `purged_contents`.
     pub fn fingerprints(
         &self,
         tenant: &Tenant,
         signal: Signal,
         keys: &[Key],
-        any_tombstones: bool,
+        purged_contents: &BTreeSet<u64>,
     ) -> Vec<Sought> {
         let mut fingerprinter = Fingerprinter::new(tenant, signal);
         let rows = self
@@ -135,11 +153,11 @@ impl SoughtRows {
             // Another try's time may be observed or stamped, and this matches both.
             let is_time_observed = row.is_time_observed() || probe.time != row.time();
             let content = || {
-                if any_tombstones {
-                    Tombstone::content_of(row)
-                } else {
-                    0
+                if purged_contents.is_empty() {
+                    return 0;
                 }
+                let former = former_content(row).filter(|it| purged_contents.contains(it));
+                former.unwrap_or_else(|| Tombstone::content_of(row))
             };
             Some(Sought::new(
                 probe.row,
@@ -274,7 +292,6 @@ impl Wanted {
 
 #[cfg(test)]
 mod tests {
-    use stratum_format::RowsBuilder;
     use stratum_model::Log;
 
     use super::*;
@@ -310,7 +327,7 @@ mod tests {
                 &Tenant::default(),
                 Signal::Logs,
                 &[Key::of(UNKNOWN_SERVICE)(7)],
-                false,
+                &BTreeSet::new(),
             );
             assert_eq!(former.len(), expected.len() - 1);
             assert_eq!(

@@ -6,7 +6,7 @@ use super::{MINUTE, data, earlier, lines, push, request, vector};
 use crate::{
     bed::{BINARY, Bed, eventually, forgetful_node, node},
     operation::upgrading::{old_binary, upgrade},
-    records::SECOND,
+    records::{SECOND, now},
     removal::{SECRETS, call, places_with_the_secret, until_purge_is},
 };
 
@@ -202,4 +202,61 @@ async fn a_retry_is_known_across_the_upgrade_and_an_older_log_has_its_message_fo
     assert_eq!(bed.count("logs").await, 60);
     assert_eq!(lines(bed.client(0), r#"{app="old"}"#).await, ["paid"; 20]);
     assert_eq!(lines(bed.client(0), r#"{app="new"}"#).await, [line; 20]);
+}
+
+#[tokio::test]
+async fn what_was_purged_before_the_upgrade_stays_so_however_its_resend_is_cut() {
+    let Some(old) = old_binary() else { return };
+    let mut bed = Bed::stopped([node("all")]);
+    bed.cluster.nodes[0].binary = old;
+    bed.cluster.start_stopped().await.unwrap();
+    let (time, labels) = (earlier(), json!({ "app": "pay" }));
+    let entry = |number: u64| {
+        let text = format!("paid {}", if number % 4 == 2 { "secret" } else { "well" });
+        let line = match number {
+            ..4 => text,
+            _ => json!({ "msg": text, "number": number }).to_string(),
+        };
+        json!([(time + 1111 * (number + 1)).to_string(), line, { "zone": "a" }])
+    };
+    let entries = Vec::from_iter((0..8).map(entry));
+    let send = async |bed: &Bed, values: &[serde_json::Value]| {
+        let push = json!({ "streams": [{ "stream": labels, "values": values }] });
+        let send = async || {
+            let request = bed.client(0).post("/loki/api/v1/push").json(&push);
+            request.send().await.unwrap().status().as_u16()
+        };
+        eventually("it is answered", send, |it| *it != 503).await
+    };
+    assert_eq!(send(&bed, &entries).await, 204);
+    let purge = json!({ "query": "secret", "from": "now-1d" });
+    let (_, purge) = call(bed.client(0).post("/api/v1/purges").json(&purge)).await;
+    until_purge_is(&bed, &purge, "removed").await;
+    assert_eq!(bed.count("logs").await, 6);
+
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    bed.cluster.nodes[0].binary = BINARY.into();
+    bed.cluster.start_stopped().await.unwrap();
+    let upgrade = async || upgrade(&bed.cluster).await;
+    eventually("it is upgraded", upgrade, |it| it.0).await;
+    // Once the node keeps lines, two that are parsed alike are two logs.
+    let twins = [r#"{"msg":"paid"}"#, r#"{"msg":"paid","card":null}"#];
+    let probe = async || {
+        let values = json!([[now(), twins[0]]]);
+        push(bed.client(0), json!({ "app": "probe" }), values).await;
+        lines(bed.client(0), r#"{app="probe"}"#).await
+    };
+    eventually("lines are kept", probe, |it| it.contains(&twins[0].into())).await;
+    for line in twins {
+        let values = json!([[time + 1111, line]]);
+        push(bed.client(0), json!({ "app": "twins" }), values).await;
+    }
+    assert_eq!(lines(bed.client(0), r#"{app="twins"}"#).await.len(), 2);
+
+    for piece in entries.chunks(4) {
+        assert_eq!(send(&bed, piece).await, 400);
+    }
+    // The other entries are not certain to be retries, so they may be stored again.
+    let stored = lines(bed.client(0), r#"{app="pay"}"#).await;
+    assert!(stored.len() >= 6 && stored.iter().all(|it| it.contains("paid well")));
 }
