@@ -5,7 +5,7 @@ The server was a build of about 37c983ea with debug assertions, on four cores of
 
 ## What broke
 
-**A purged Loki entry returns in a cut resend across `stratum upgrade`.** It is open, and in [the known issues](../docs/known-issues.md).
+**A purged Loki entry returns in a cut resend across `stratum upgrade`.** It has since been fixed, as the end of this section says.
 
 Release 0.3 stored a push of eight entries, and two were purged. The push was then sent again.
 
@@ -17,6 +17,8 @@ Release 0.3 stored a push of eight entries, and two were purged. The push was th
 Plain lines and JSON behave alike, at the default id window and at none. The six others are stored again by every cut resend, as stated for this route.
 
 The cause is that the resend has `stratum.pushed_keys`, so it no longer equals its tombstone. The changelog said so, but the manual promised that a purge holds however a retry is cut.
+
+The fix compares a push with tombstones both with and without the two attributes (`ingest::row_finder`). Marking them as added by the node was rejected: two lines that are parsed alike would then have been one record to a purge.
 The cure is probably to leave the two pushed attributes out of `Tombstone::content_of` and of a row's fingerprint. That was not tried. It changes a stored hash of level 3, so it is cheapest before the release.
 
 ## What held
