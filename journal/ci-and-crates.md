@@ -46,3 +46,12 @@ No assertion or overflow check fired. Ten tests failed or hung, each where two c
 - **Two scenarios never ended.** The first guess was a loop of refused commits, and a counter in that loop never fired. Call stacks showed the simulated ingester waiting for a leader in `files_overlapping`, which a cut retry now calls. The real ingester gives that 20 s, and the simulated one had no limit, while its bucket recovers only after the write returns. It now has the same limit.
 - **Three seeded stories saw an event that they do not list,** "retry known only by rows", in 5 of 1,000 runs, with every invariant intact. It used to mean that a row's ids were gone, and had come to include any cut retry. It has its old meaning again.
 - Two tests of readiness [found a real delay](sick-nodes.md#a-round-that-ended-just-too-early). One regular expression's refusal had lost its reason, two routes were missing from the manual, and one test did not expect a new warning.
+
+## The first run after the query path was rebuilt
+
+Eight redesigns landed within 50 minutes, most of them tested one rebase earlier. Three of 2,968 tests then failed.
+
+- **The test of erasure waited for the secret to reach a disk,** where only the [local tier](homes.md) had put it. Dropping that condition would have left the erasure of the disk cache untested. So a third, small node now reads the secret, and then enough noise to spill its cache. The assertions are unchanged, and two second readers found it as strict.
+- **A fault run broke `Settles`, and a hostile statement met its deadline.** That run was a diagnostic one, lowered to the least priority on a machine with a load of 400. The checker's history shows the backlog at 2 when its time ran out, and at 0 in the last four readings. The cause was taken to be starvation, and neither test was changed. Both passed in the full run that followed.
+
+**Sharing incremental build caches between worktrees by hard links is unsafe** while rustc's local ThinLTO is on. Links failed with "undefined hidden symbol" in several worktrees at once. The probable cause is that ThinLTO rewrites its cached files in place. With `-C lto=off` it did not recur.
