@@ -77,8 +77,8 @@ pub use backup::{
     Backup, BackupProgress, FileCopier, back_up, check_backup_is_outside, verify_unlisted,
 };
 pub use catalog::{
-    Catalog, Claim, Clock, CommitOutcome, Committed, ExpiredOnArrival, Holder, Now, Status,
-    SwapOutcome, Tentative,
+    Catalog, Claim, Clock, CommitOutcome, Committed, ExpiredOnArrival, Holder, JudgedBy, Now,
+    Status, SwapOutcome, Tentative,
 };
 pub use config::{Backlog, Config};
 pub use error::{CatalogError, Result};
@@ -89,6 +89,8 @@ pub use recover::{
     DataFiles, Equality, InDoubt, LostTry, Opened, Progress, Recovery, Tombstones, recover,
 };
 pub use settings::Settings;
-pub use state::{Fingerprint, Level, Partition, Revision, Snapshot, Totals};
+pub use state::{
+    Fingerprint, Level, Partition, Revision, RuleChange, Snapshot, TenantRules, Totals,
+};
 pub use strain::{CompactionDebt, CompactorLoad, LIVE_AGE_MAX, ServiceNote, Trouble};
 pub use stratum_dedup::{Ids, StoredRowIds};

@@ -14,7 +14,7 @@ use stratum_wire::{message, oneof};
 use crate::{
     error::{CatalogError, Result},
     registrar::{Assignment, Feed, Grant, Inquiry, Poll, times_of_unlogged},
-    state::{Cursor, Level, Page, Revision, RuleHistory, Totals},
+    state::{Cursor, Level, Page, Revision, RuleChange, RuleHistory, Totals, WriteRules},
     strain::{CompactionDebt, ServiceNote, StrainReport},
 };
 
@@ -100,6 +100,7 @@ pub enum Request {
     ConfirmGrant(Grant),
     /// Asks a registrar.
     Inquire(Arc<Inquiry>),
+    WriteRules,
 }
 oneof!(Request {
     1 Apply(operation),
@@ -124,6 +125,7 @@ oneof!(Request {
     161 FollowIds(poll),
     162 ConfirmGrant(grant),
     163 Inquire(inquiry),
+    270 WriteRules,
 });
 
 /// What is known of some stored rows.
@@ -183,6 +185,7 @@ pub enum Reply {
     IdFeed(Box<Feed>),
     /// The store's feature level is higher than the caller's.
     Outdated,
+    WriteRules(WriteRules),
 }
 oneof!(Reply {
     1 Outcome(outcome, epoch),
@@ -206,6 +209,7 @@ oneof!(Reply {
     160 Registrars(assignment),
     161 IdFeed(feed),
     180 Outdated,
+    270 WriteRules(rules),
 });
 
 /// A member of the cluster.
@@ -299,6 +303,8 @@ pub struct Heartbeat {
     pub purged_before: Nanos,
     /// Whether a purge of any tenant has only to be erased.
     pub is_erasure_due: bool,
+    /// See [`WriteRules::since`].
+    pub write_rules_since: Version,
 }
 // Fields 8, 17, 110 and 130 are retired.
 message!(Heartbeat {
@@ -338,6 +344,7 @@ message!(Heartbeat {
     189 ticket,
     210 purged_before,
     231 is_erasure_due,
+    270 write_rules_since,
 });
 
 /// Whether a store that takes so many records a second pays for quicker acks, with hedges and with threads.
@@ -377,8 +384,10 @@ pub struct Operation {
     pub file: Option<CarriedFile>,
     /// A commit's logs were compared with the purges of this version. It is refused if a later one may have any.
     pub purges_as_of: Option<Version>,
+    /// A commit's records were decoded by the tenant's masking of this version. It is refused if that has changed.
+    pub masked_as_of: Option<(Tenant, Version)>,
 }
-message!(Operation { 1 id, 2 change, 3 is_first_attempt, 180 level_max, 190 file, 210 purges_as_of });
+message!(Operation { 1 id, 2 change, 3 is_first_attempt, 180 level_max, 190 file, 210 purges_as_of, 270 masked_as_of });
 
 impl Operation {
     /// Not as a first attempt, and with no file.
@@ -390,6 +399,7 @@ impl Operation {
             level_max: Level::NEWEST.number(),
             file: None,
             purges_as_of: None,
+            masked_as_of: None,
         }
     }
 
@@ -469,6 +479,7 @@ pub enum Change {
     Withdraw(ObjectName),
     /// Does nothing if the store has reached it.
     RaiseLevel(Level),
+    WriteRules(Tenant, RuleChange),
 }
 oneof!(Change {
     1 Commit { 1 entry, 3 ids, 4 is_adoptable, 160 has_ids_in_file, 161 grants, 162 logged_too, 163 id_times },
@@ -480,6 +491,7 @@ oneof!(Change {
     72 Rewrite(rewrite),
     73 ReplaceRetentionPolicy { 1 old, 2 new },
     180 RaiseLevel(level),
+    270 WriteRules(tenant, change),
 });
 
 /// Replaces a data file with one that lacks some of its rows.
@@ -556,6 +568,7 @@ impl Change {
             | Self::SetRetentionPolicy(_)
             | Self::ReplaceRetentionPolicy { .. }
             | Self::Withdraw(_)
+            | Self::WriteRules(..)
             | Self::RaiseLevel(_) => {
                 return Vec::new();
             }

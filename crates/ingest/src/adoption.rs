@@ -83,6 +83,10 @@ pub(crate) async fn adopt(
     let Some(flush) = read(store, file).await? else {
         return Ok(false);
     };
+    // It may hold what is now to be masked. Its commit, had there been one, would have come before that change.
+    if file.began < catalog.write_rules(&file.tenant).await?.masking_since {
+        return Ok(false);
+    }
     // Before the question, as any flush is named.
     let name = catalog.new_object(&file.tenant, Kind::Data)?;
     let (entry, whole) = (flush.entry.clone(), flush.whole.clone());

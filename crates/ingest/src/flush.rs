@@ -24,6 +24,8 @@
 //! The leader also refuses a file of logs if this node had not heard of a purge that may have equal ones. The
 //! batch then asks for the latest purges. That happens once at most, or a stream of purges could starve it.
 //!
+//! It refuses any commit whose requests were decoded by another masking than the one in force. Those are refused in turn.
+//!
 //! But a commit is not checked against ids that have expired. And a recovery cannot tell a refused file
 //! from a committed one, and compares it only with the files of the last few minutes. Hence nothing is
 //! uploaded before the leader has answered, and a file is named by a version from before that
@@ -41,10 +43,10 @@ use std::{
 };
 
 use futures::future::{Either, OptionFuture};
-use stratum_catalog::{CarriedFile, Catalog, CommitOutcome, Holder, Revision};
+use stratum_catalog::{CarriedFile, Catalog, CommitOutcome, Holder, JudgedBy, Revision};
 use stratum_dedup::{Findings, HOLD_LIFETIME_MAX, IdKind, Identity, Ids, Known, Selection};
 use stratum_format::EncodedFile;
-use stratum_model::{Entry, Kind, ObjectName, Signal, Tenant, Version};
+use stratum_model::{Entry, Kind, ObjectName, Signal, Tenant};
 use stratum_store::Store;
 use stratum_telemetry::span;
 use tokio::time::{Instant, sleep, timeout};
@@ -84,6 +86,7 @@ const BACKLOGGED: WriteError = WriteError::Overloaded("compaction has fallen beh
 const MANY_RETRIES: WriteError =
     WriteError::Overloaded("earlier retries are waiting for their stored records to be read");
 const EXPIRED: &str = "some of its records have just expired";
+const MASKING_CHANGED: &str = "the masking was changed while this request was stored";
 const RECOVERED: &str = "the catalog was recovered while this request was stored";
 
 /// A request in a batch.
@@ -431,6 +434,22 @@ impl Flusher {
         let has_file = file.is_some();
         let purges_as_of = (members[0].request.signal == Signal::Logs && !flush.knows_purges)
             .then(|| history.map(|it| it.version).unwrap_or_default());
+        let (tenant, masking_since) = (&object.tenant, members[0].request.masking_since);
+        let judged_by = JudgedBy {
+            purges: purges_as_of,
+            masking: Some((tenant.clone(), masking_since)),
+        };
+        // The leader would refuse it, but only once it was in the bucket.
+        let in_force = match self.catalog.write_rules(tenant).await {
+            Ok(rules) => rules.masking_since,
+            Err(error) => return refuse(members, WriteError::unavailable(error)),
+        };
+        let is_outdated = |it: &mut Member| it.request.masking_since != in_force;
+        let outdated = Vec::from_iter(members.extract_if(.., is_outdated));
+        if !outdated.is_empty() {
+            refuse(outdated, WriteError::unavailable(MASKING_CHANGED));
+            return flush.groups.push(members);
+        }
         if has_file && members.iter().any(Member::has_no_id) {
             flush.unacknowledged.push(object.clone());
         }
@@ -442,7 +461,7 @@ impl Flusher {
                     }
                     let is_adoptable = stands_alone && entry.bytes <= adoption::FILE_BYTES_MAX;
                     self.commit(
-                        (entry, carried, purges_as_of),
+                        (entry, carried, judged_by),
                         is_adoptable,
                         flush,
                         &members,
@@ -452,7 +471,10 @@ impl Flusher {
                 }
                 Err(error) => Err(error),
             },
-            None => (self.catalog.commit_ids_as(&object, selection.ids).await)
+            None => (self
+                .catalog
+                .commit_ids_as(&object, selection.ids, judged_by)
+                .await)
                 .map_err(WriteError::unavailable),
         };
         match outcome {
@@ -469,9 +491,7 @@ impl Flusher {
             }
             Ok(CommitOutcome::AlreadyStored) => flush.groups.push(members),
             Ok(CommitOutcome::BelowFloor) => {
-                if purges_as_of.is_some() {
-                    flush.knows_purges = self.catalog.hear_of_purges(ASK_TIMEOUT).await.is_ok();
-                }
+                flush.knows_purges |= self.catalog.hear_news(ASK_TIMEOUT).await.is_ok();
                 flush.groups.push(members)
             }
             Ok(CommitOutcome::Withdrawn) => {
@@ -518,7 +538,7 @@ impl Flusher {
 
     async fn commit(
         &self,
-        (entry, carried, purges_as_of): (Entry, Option<CarriedFile>, Option<Version>),
+        (entry, carried, judged_by): (Entry, Option<CarriedFile>, JudgedBy),
         is_adoptable: bool,
         flush: &mut Flush,
         members: &[Member],
@@ -534,13 +554,7 @@ impl Flusher {
         let upload = (carried.as_ref()).map_or(Span::none(), |_| span!("upload", bytes = bytes));
         let outcome = self
             .catalog
-            .commit_judged(
-                (entry, purges_as_of),
-                carried,
-                ids,
-                is_adoptable,
-                is_unwanted,
-            )
+            .commit_judged((entry, judged_by), carried, ids, is_adoptable, is_unwanted)
             .instrument(upload.in_scope(|| span!("commit")))
             .instrument(upload)
             .await

@@ -296,10 +296,11 @@ impl Ingester {
         let decoding = &self.decoding[usize::from(memory.is_small)];
         let (ingester, tenant) = (self.clone(), envelope.tenant.clone());
         let expired = catalog.expired_on_arrival(&tenant, signal, &clock);
+        let rules = (catalog.write_rules(&tenant).await).map_err(WriteError::unavailable)?;
         let connection = memory.connection.clone().unwrap_or_default();
         let job = move || {
             let mut intake = Intake::new(signal, clock, identity, memory);
-            intake.expired = expired;
+            (intake.expired, intake.rules) = (expired, rules);
             let strain = ingester.strain_on(&tenant);
             intake.sender = Some(ingester.shedder.begin(&tenant, strain, connection));
             let decoded = decode(&mut intake);

@@ -1,7 +1,9 @@
 //! Turns one request's records into rows: decides which can be stored, and charges their memory as
 //! they come.
 
-use stratum_catalog::{Clock, ExpiredOnArrival};
+use std::sync::Arc;
+
+use stratum_catalog::{Clock, ExpiredOnArrival, TenantRules};
 use stratum_dedup::{Findings, Identity, IdentityBuilder, TooManyIds};
 use stratum_format::{Additions, Rows, RowsBuilder};
 use stratum_model::{
@@ -39,6 +41,7 @@ pub struct Intake {
     newest_too_old: Option<Nanos>,
     unstamped_logs: Nanos,
     pub(crate) expired: ExpiredOnArrival,
+    pub(crate) rules: Arc<TenantRules>,
     is_any_expired_by_rule: bool,
     builder: RowsBuilder,
     builder_has_resource: bool,
@@ -88,6 +91,8 @@ pub(crate) struct Request {
     pub newest_too_old: Option<Nanos>,
     /// When the retention rules were set by which a record was found too old.
     pub relies_on_rules: Option<Version>,
+    /// The version of the tenant's masking by which it was decoded.
+    pub masking_since: Version,
     /// Whether they went by a time. Their floors rest on none.
     pub has_time_of_rules: bool,
     /// What has been read of its stored rows since the last answer about its ids.
@@ -114,6 +119,7 @@ impl Intake {
             newest_too_old: None,
             unstamped_logs: 0,
             expired: ExpiredOnArrival::default(),
+            rules: Arc::default(),
             is_any_expired_by_rule: false,
             builder: RowsBuilder::new(signal),
             builder_has_resource: false,
@@ -349,6 +355,7 @@ impl Intake {
             unstamped_logs,
             ended_blocks,
             pace,
+            rules,
             ..
         } = self;
         let mut identity = identity.finish().map_err(too_many_ids)?;
@@ -376,6 +383,7 @@ impl Intake {
             parts,
             relies_on: is_relied_on.then_some(clock),
             relies_on_rules,
+            masking_since: rules.masking_since,
             has_time_of_rules: clock.time_of_rules.is_some(),
             newest_too_old,
             memory,

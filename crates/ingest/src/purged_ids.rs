@@ -242,7 +242,9 @@ async fn commit_anew(ids: Arc<Ids>, tenant: &Tenant, catalog: &Catalog) -> Resul
         if due.is_empty() {
             return Ok(());
         }
-        let outcome = catalog.commit_ids_as(&name, Arc::new(due)).await;
+        let outcome = catalog
+            .commit_ids_as(&name, Arc::new(due), Default::default())
+            .await;
         if let CommitOutcome::Committed(_) = outcome.map_err(WriteError::unavailable)? {
             return Ok(());
         }

@@ -45,6 +45,7 @@ pub struct Catalog {
     pub(super) stop: CancellationToken,
     stopped: CancellationToken,
     store_id: Arc<str>,
+    pub(super) masking_secret: [u8; 32],
 }
 
 impl Catalog {
@@ -91,6 +92,7 @@ impl Catalog {
         };
         let mut catalog = Self::start_in(context, peers, &cancel);
         catalog.store_id = manifest.id.as_str().into();
+        catalog.masking_secret = blake3::derive_key("stratum masking", secret.as_bytes());
         let directory = system::KeyDirectory::new(&catalog.link);
         keys.set_directory(directory.clone());
         let Self { link, stop, .. } = catalog.clone();
@@ -153,6 +155,7 @@ impl Catalog {
             stop: cancel.child_token(),
             stopped: CancellationToken::new(),
             store_id: Arc::default(),
+            masking_secret: [0; 32],
         };
         let Self { link, stop, .. } = catalog.clone();
         host.spawn(Box::pin(async move {

@@ -86,8 +86,9 @@ impl Catalog {
         Ok(known)
     }
 
-    /// Afterwards [`Self::hold`] tells of every purge that began before this call. It makes one attempt.
-    pub async fn hear_of_purges(&self, timeout: Duration) -> Result<()> {
+    /// Afterwards [`Self::hold`] tells of every purge that began before this call, and [`Self::write_rules`] of every
+    /// change. It makes one attempt.
+    pub async fn hear_news(&self, timeout: Duration) -> Result<()> {
         self.link.heartbeat(timeout).await.map(drop)
     }
 

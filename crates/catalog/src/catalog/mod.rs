@@ -15,6 +15,7 @@ mod tentative;
 mod tests;
 mod undecided;
 mod upgrading;
+mod write_rules;
 mod writing;
 
 pub use claiming::Claim;
@@ -24,4 +25,4 @@ pub use holding::Holder;
 pub use removing::ExpiredOnArrival;
 pub use status::Status;
 pub use tentative::Tentative;
-pub use writing::{CommitOutcome, Committed, SwapOutcome};
+pub use writing::{CommitOutcome, Committed, JudgedBy, SwapOutcome};

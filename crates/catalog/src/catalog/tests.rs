@@ -31,6 +31,7 @@ mod names;
 mod places;
 mod purges;
 mod readers;
+mod write_rules;
 
 async fn join(store: &Store, config: Config) -> Catalog {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -40,12 +40,22 @@ pub enum CommitOutcome {
     Committed(Committed),
     /// Some of the ids are stored already, so nothing was added. [`Catalog::hold`] tells which.
     AlreadyStored,
-    /// The object was named so long ago that it may have been collected. Or see [`Catalog::commit_judged`].
+    /// The object was named so long ago that it may have been collected. Or see [`JudgedBy`].
     BelowFloor,
     /// Too many files await compaction.
     Backlogged,
     /// See [`Catalog::commit_unless`]. A registrar also withdraws a commit that stalls while it claims ids.
     Withdrawn,
+}
+
+/// What an ingester knew of the store as it decided on a batch. Its commit is refused as [`CommitOutcome::BelowFloor`]
+/// if that is out of date.
+#[derive(Clone, Debug, Default)]
+pub struct JudgedBy {
+    /// Its rows were compared with the purges of this version. A later purge may have equal ones.
+    pub purges: Option<Version>,
+    /// Its tenant, and the [`masking_since`](crate::TenantRules::masking_since) by which it was decoded.
+    pub masking: Option<(Tenant, Version)>,
 }
 
 impl CommitOutcome {
@@ -133,15 +143,20 @@ impl Catalog {
         is_adoptable: bool,
         is_unwanted: impl Fn() -> bool,
     ) -> Result<CommitOutcome> {
-        self.commit_judged((entry, None), file, ids, is_adoptable, is_unwanted)
-            .await
+        self.commit_judged(
+            (entry, JudgedBy::default()),
+            file,
+            ids,
+            is_adoptable,
+            is_unwanted,
+        )
+        .await
     }
 
-    /// The same, of a file whose rows were compared with the purges of some version. It is refused as
-    /// [`CommitOutcome::BelowFloor`] if a later purge may have equal ones.
+    /// The same, unless what the file was judged by is out of date.
     pub async fn commit_judged(
         &self,
-        (entry, purges_as_of): (Entry, Option<Version>),
+        (entry, judged_by): (Entry, JudgedBy),
         file: Option<CarriedFile>,
         ids: Arc<Ids>,
         is_adoptable: bool,
@@ -162,7 +177,8 @@ impl Catalog {
         };
         let operation = Operation {
             file,
-            purges_as_of,
+            purges_as_of: judged_by.purges,
+            masked_as_of: judged_by.masking,
             ..Operation::new(id, commit)
         };
         CommitOutcome::of(self.apply_or(operation, withdrawal).await?)
@@ -171,16 +187,22 @@ impl Catalog {
     /// Adds new ids for rows that are all stored under others, as when a retry has been regrouped.
     pub async fn commit_ids(&self, ids: Arc<Ids>) -> Result<CommitOutcome> {
         let name = self.new_object(&Tenant::default(), Kind::Data)?;
-        self.commit_ids_as(&name, ids).await
+        self.commit_ids_as(&name, ids, JudgedBy::default()).await
     }
 
     /// The same, in place of a `file` that was named before those others were found stored, and is not needed. A
     /// catalog that has been recovered since may lack their rows, and refuses it as it would that file.
-    pub async fn commit_ids_as(&self, file: &ObjectName, ids: Arc<Ids>) -> Result<CommitOutcome> {
-        CommitOutcome::of(
-            self.apply(OperationId::of(file), Change::commit(None, ids))
-                .await?,
-        )
+    pub async fn commit_ids_as(
+        &self,
+        file: &ObjectName,
+        ids: Arc<Ids>,
+        judged_by: JudgedBy,
+    ) -> Result<CommitOutcome> {
+        let operation = Operation {
+            masked_as_of: judged_by.masking,
+            ..Operation::new(OperationId::of(file), Change::commit(None, ids))
+        };
+        CommitOutcome::of(self.apply_or(operation, || None).await?)
     }
 
     /// Notes in the data files among the `outputs` of a merge how old the rows of its `inputs` are. A late
@@ -346,6 +368,7 @@ impl Catalog {
             mut change,
             mut file,
             purges_as_of,
+            masked_as_of,
             ..
         }: Operation,
         replacement: impl Fn() -> Option<Change>,
@@ -357,6 +380,7 @@ impl Catalog {
                 is_first_attempt,
                 file: file.take(),
                 purges_as_of,
+                masked_as_of: masked_as_of.clone(),
                 ..Operation::new(id, change.clone())
             };
             let term = self.latest().map(|it| it.heartbeat.term);

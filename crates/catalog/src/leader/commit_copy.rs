@@ -44,7 +44,7 @@ use crate::{
     protocol::{Change, Operation},
     provenance::{Epoch, Loss},
     settings::Settings,
-    state::{Head, Level, Revision, RuleHistory},
+    state::{Head, Level, Revision, RuleHistory, WriteRules},
 };
 
 /// Without the data, and with it.
@@ -96,8 +96,9 @@ pub struct CommitCopy {
     pub id_cutoff: Cutoff,
     /// The tombstones of the purges that are not erased yet. Of a recovery: also those that it gave up.
     pub purges: Vec<ObjectName>,
+    pub write_rules: WriteRules,
 }
-message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 files, 8 earlier, 9 checkpoint, 10 has_doubts, 11 names_all_files, 12 unreadable, 13 is_of_recovery, 14 epochs, 15 stamped_until, 16 number, 17 time, 18 losses, 71 rules, 180 level, 67 id_cutoff, 72 purges });
+message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 files, 8 earlier, 9 checkpoint, 10 has_doubts, 11 names_all_files, 12 unreadable, 13 is_of_recovery, 14 epochs, 15 stamped_until, 16 number, 17 time, 18 losses, 71 rules, 180 level, 67 id_cutoff, 72 purges, 270 write_rules });
 
 impl CommitCopy {
     /// With no operations or files.
@@ -125,6 +126,7 @@ impl CommitCopy {
             level: head.level,
             id_cutoff: head.timeline.id_cutoff(),
             purges: Vec::new(),
+            write_rules: head.write_rules.clone(),
         }
     }
 

@@ -273,6 +273,7 @@ impl Leader {
             | Request::TimeBucket { .. }
             | Request::ReadBack { .. } => Reply::NotLeader,
             Request::RetentionRules => Reply::RetentionRules(self.state().head().rules.clone()),
+            Request::WriteRules => Reply::WriteRules(self.state().head().write_rules.clone()),
             Request::Totals(tenant) => Reply::Totals(self.state().snapshot().totals(&tenant)),
         }
     }
@@ -378,6 +379,7 @@ impl Heartbeat {
             clock_went_back: times.went_back,
             retention: head.retention,
             rules_since: head.rules.since(),
+            write_rules_since: head.write_rules.since,
             expired_before: head.expired_before(),
             totals: state.file_index().totals,
             is_backlogged: transaction::is_backlogged(state),

@@ -119,6 +119,7 @@ impl Transaction {
         }
         let applied = match &operation.change {
             _ if !self.head.level.admits(operation.level_max) => Err(Outcome::BelowFloor),
+            Change::Commit { .. } if !self.is_masked_as_due(operation) => Err(Outcome::BelowFloor),
             Change::Commit { .. } if has_stored_id => Err(Outcome::AlreadyStored),
             Change::Commit { entry, .. } => {
                 (entry.iter()).try_for_each(|entry| self.commit(entry, operation.purges_as_of))
@@ -146,6 +147,15 @@ impl Transaction {
                 }
             }
             Change::Rewrite(rewrite) => self.rewrite(rewrite),
+            // Likewise.
+            Change::WriteRules(..) if operation.id.began < self.state.head().write_rules.since => {
+                Err(Outcome::BelowFloor)
+            }
+            Change::WriteRules(tenant, change) => {
+                let version = self.head.version;
+                let fits = self.head.write_rules.change(tenant, change, version);
+                fits.then_some(()).ok_or(Outcome::InputsGone)
+            }
             Change::RaiseLevel(level) => {
                 self.head.level = self.head.level.max(*level);
                 Ok(())
@@ -168,6 +178,7 @@ impl Transaction {
             | Change::SetRetention(_)
             | Change::SetRetentionPolicy(_)
             | Change::ReplaceRetentionPolicy { .. }
+            | Change::WriteRules(..)
             | Change::RaiseLevel(_) => {}
         }
         let outcome = applied.err().unwrap_or(Outcome::Applied(self.head.version));
@@ -176,6 +187,18 @@ impl Transaction {
             Some(rows::encode(&outcome)),
         );
         outcome
+    }
+
+    /// A commit that does not say how its file was masked, as an adoption's does not, must be named after the last change.
+    fn is_masked_as_due(&self, commit: &Operation) -> bool {
+        let since = |tenant| self.head.write_rules.of(tenant).masking_since;
+        match (&commit.masked_as_of, &commit.change) {
+            (Some((tenant, version)), _) => since(tenant) == *version,
+            (None, Change::Commit { entry, .. }) => {
+                (entry.iter()).all(|it| since(&it.object.tenant) <= it.object.began)
+            }
+            (None, _) => true,
+        }
     }
 
     /// Whether an object that was named at this version is sure to be there still. One from a later

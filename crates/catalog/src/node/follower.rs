@@ -58,6 +58,9 @@ pub async fn follow(link: &Link) {
         if link.rules.read(|it| it.since()) != heartbeat.rules_since {
             link.fetch_rules(TIMEOUT).await.ok();
         }
+        if link.write_rules.read(|it| it.since) != heartbeat.write_rules_since {
+            link.fetch_write_rules(TIMEOUT).await.ok();
+        }
         link.hear(heartbeat, asked);
         if peers_digest != Some(heartbeat.peers_digest)
             && let Ok(Reply::Peers(peers)) = link.call(&Request::Peers, TIMEOUT).await

@@ -81,6 +81,8 @@ pub struct Link {
     pub strain: Watched<Strain>,
     /// As the leader last told of them. Their floors may be out of date.
     pub rules: Watched<crate::state::RuleHistory>,
+    /// Likewise.
+    pub write_rules: Watched<crate::state::WriteRules>,
     /// See [`NodeInfo::erased_through`].
     pub erased_through: Watched<Option<stratum_model::Version>>,
     pub bucket_size: Watched<crate::catalog::bucket_size::BucketSize>,
@@ -112,6 +114,7 @@ impl Link {
             names: Names::default(),
             strain: Watched::default(),
             rules: Watched::default(),
+            write_rules: Watched::default(),
             erased_through: Watched::default(),
             bucket_size: Watched::default(),
             detour: Watched::default(),
@@ -146,6 +149,15 @@ impl Link {
         };
         self.rules.update(|known| known.clone_from(&rules));
         Ok(rules)
+    }
+
+    /// Likewise.
+    pub async fn fetch_write_rules(&self, timeout: Duration) -> Result<()> {
+        let Reply::WriteRules(rules) = self.call(&Request::WriteRules, timeout).await? else {
+            return Err(Self::misunderstood());
+        };
+        self.write_rules.update(|known| *known = rules);
+        Ok(())
     }
 
     pub fn holds_files(&self) -> bool {

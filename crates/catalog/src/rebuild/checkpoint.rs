@@ -28,7 +28,7 @@ use crate::{
     error::{CatalogError, Result},
     provenance::{Epoch, Provenance},
     settings::Settings,
-    state::{Level, Position, Revision, RuleHistory, State},
+    state::{Level, Position, Revision, RuleHistory, State, WriteRules},
     superseded,
 };
 
@@ -78,6 +78,7 @@ pub struct Checkpoint {
     /// By which clients know the version. Releases up to commit 831e09a say 0.
     pub number: u64,
     pub level: Level,
+    pub write_rules: WriteRules,
 }
 message!(Checkpoint {
     1 version,
@@ -94,6 +95,7 @@ message!(Checkpoint {
     24 number,
     71 rules,
     180 level,
+    270 write_rules,
 });
 
 impl Checkpoint {
@@ -147,6 +149,7 @@ impl Checkpoint {
             segments: Some(segments.clone()),
             number: head.number().0,
             level: head.level,
+            write_rules: head.write_rules.clone(),
             ..Self::default()
         };
         rest.put_fields(&mut bytes);

@@ -295,6 +295,12 @@ impl<'a> Rebuilt<'a> {
         let saved = surviving.checkpoints.iter().take(1).map(|it| &it.rules);
         let rules =
             RuleHistory::recovered(copies.map(|it| &it.rules).chain(saved), policy, version);
+        let copied = surviving.last_commit.copies.iter();
+        let saved = surviving.checkpoints.iter().take(1);
+        let write_rules = (copied.map(|it| &it.write_rules)).chain(saved.map(|it| &it.write_rules));
+        let write_rules = write_rules.max_by_key(|it| it.since);
+        let write_rules = write_rules.cloned().unwrap_or_default();
+        self.recovery.masking_tenants = write_rules.masking_tenants();
         let mut state = leader::empty_state(context, now);
         for (entry, id) in live.iter().zip(0..) {
             state.apply(Record {
@@ -347,6 +353,7 @@ impl<'a> Rebuilt<'a> {
             next_entry: live.len() as u64,
             retention,
             rules,
+            write_rules,
             last_removal: version,
             level,
             timeline,

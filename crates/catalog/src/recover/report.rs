@@ -45,7 +45,9 @@ pub struct Recovery {
     pub retention: Duration,
     /// How many retention rules there are beside it.
     pub rules: usize,
-    /// Otherwise `retention` is one that hides nothing.
+    /// How many tenants have their records masked.
+    pub masking_tenants: usize,
+    /// Otherwise `retention` is one that hides nothing, and the masking is the last of which there is a trace.
     pub is_retention_known: bool,
     pub live: Vec<Arc<Entry>>,
     /// The file that each was cut from, which may be itself.

@@ -22,6 +22,7 @@ use super::{
     rules::RuleHistory,
     snapshot::Snapshot,
     timeline::Timeline,
+    write_rules::WriteRules,
 };
 use crate::{
     error::{CatalogError, Result},
@@ -60,9 +61,10 @@ pub struct Head {
     pub level: Level,
     /// Into how many shards the last recovery divided the ids, if there was one.
     pub id_shards: Option<usize>,
+    pub write_rules: WriteRules,
 }
 // Field 110 is retired.
-message!(Head { 1 version, 2 next_entry, 3 uptime, 4 retention, 5 timeline, 6 clock, 7 totals, 30 epoch, 71 rules, 72 last_removal, 73 retention_set, 130 numbering, 160 id_shards, 180 level });
+message!(Head { 1 version, 2 next_entry, 3 uptime, 4 retention, 5 timeline, 6 clock, 7 totals, 30 epoch, 71 rules, 72 last_removal, 73 retention_set, 130 numbering, 160 id_shards, 180 level, 270 write_rules });
 
 /// A version of one history. A store that is restored from a backup uses the same numbers again,
 /// but under other epochs.

@@ -46,6 +46,8 @@ impl Level {
     /// A log that was pushed to Loki's route keeps its line, and the keys of its metadata. A node that stored neither
     /// would not know it as equal to a purged one.
     pub const PUSHED_LINES: Self = Self(3);
+    /// A tenant may have write rules. A node that knew none would store what is to be masked.
+    pub const WRITE_RULES: Self = Self(3);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
     pub const NEWEST: Self = Self(3);
 

@@ -18,6 +18,7 @@ mod snapshot;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod write_rules;
 
 pub use cluster_clock::{ClusterClock, DISAGREEMENT_MIN, Observation, READING_LAG_MAX};
 pub use feed::{CatchUp, Cursor, Page};
@@ -31,3 +32,4 @@ pub use replica::Replica;
 pub use rules::{IdleRule, RuleHistory};
 pub use snapshot::Snapshot;
 pub use timeline::Timeline;
+pub use write_rules::{RuleChange, TenantRules, WriteRules};

@@ -77,7 +77,7 @@ async fn a_purged_log_that_had_no_identity_does_not_return() {
     cluster.purge(&times[..1]).await;
     cluster
         .catalog
-        .hear_of_purges(crate::flush::ASK_TIMEOUT)
+        .hear_news(crate::flush::ASK_TIMEOUT)
         .await
         .unwrap();
     for piece in [&times[..2], &times[..]] {
@@ -113,7 +113,7 @@ async fn nor_does_a_line_whose_time_only_its_row_has() {
     };
     let times = cluster.forty_times();
     cluster.purge_rows_of(&lines(&times[..1]).0).await;
-    let heard = cluster.catalog.hear_of_purges(crate::flush::ASK_TIMEOUT);
+    let heard = cluster.catalog.hear_news(crate::flush::ASK_TIMEOUT);
     heard.await.unwrap();
 
     let (member, answer) = lines(&times[..3]);
@@ -134,7 +134,7 @@ async fn nor_does_one_in_a_piece_without_an_identity_under_its_key() {
         })
     };
     cluster.purge_rows_of(&under("first", &times[..2]).0).await;
-    let heard = cluster.catalog.hear_of_purges(crate::flush::ASK_TIMEOUT);
+    let heard = cluster.catalog.hear_news(crate::flush::ASK_TIMEOUT);
     heard.await.unwrap();
 
     for (key, rejected) in [("first", 1), ("second", 0)] {

@@ -142,6 +142,14 @@ fn report(recovery: &Recovery) {
             "The retention is {retention}, which hides nothing, because commits/ does not say what it last was. Set it with `stratum retention`."
         );
     }
+    let tenants = recovery.masking_tenants;
+    if !recovery.is_retention_known {
+        println!(
+            "Nor does it say what was last masked. {tenants} tenants now mask anything: check that with `stratum mask` before you let writes in."
+        );
+    } else if tenants > 0 {
+        println!("The masking of {tenants} tenants is kept.");
+    }
     if recovery.has_new_settings {
         println!(
             "The store's settings were lost too. The grace and the lifetimes are now the defaults."

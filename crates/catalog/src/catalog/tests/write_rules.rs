@@ -1,0 +1,60 @@
+//! A tenant's masking, and the commits that were decoded by another.
+
+use stratum_model::Masking;
+
+use super::*;
+use crate::{JudgedBy, Level, RuleChange};
+
+fn cards() -> RuleChange {
+    RuleChange::SetMasking(Masking {
+        cards: true,
+        ..Masking::default()
+    })
+}
+
+#[tokio::test]
+async fn once_the_masking_has_changed_no_commit_by_the_old_one_is_applied() {
+    let (store, tenant) = (Store::in_memory(), Tenant::default());
+    let leader = join(&store, Config::default()).await;
+    let other = join(&store, Config::default()).await;
+    let named_before = entry(&other, 0);
+    leader.change_write_rules(&tenant, cards()).await.unwrap();
+    let rules = other.confirmed_write_rules(&tenant).await.unwrap();
+    assert!(rules.masking.cards);
+
+    let is_applied = |outcome| matches!(outcome, Ok(CommitOutcome::Committed(_)));
+    let stranger: Tenant = "stranger".parse().unwrap();
+    for (number, (tenant, since, expected)) in (0..).zip([
+        (&tenant, Version(0), false),
+        (&tenant, rules.masking_since, true),
+        (&stranger, Version(0), true),
+    ]) {
+        let judged_by = JudgedBy {
+            purges: None,
+            masking: Some((tenant.clone(), since)),
+        };
+        let file = (entry(&other, 0), judged_by.clone());
+        let with_file = other.commit_judged(file, None, Arc::default(), false, || false);
+        assert_eq!(is_applied(with_file.await), expected);
+        let Entry { object, times, .. } = entry(&other, 0);
+        let ids = requests(&[number], times.hull().max);
+        let ids_alone = other.commit_ids_as(&object, ids, judged_by);
+        assert_eq!(is_applied(ids_alone.await), expected);
+    }
+    let adopted = commit(&other, &named_before, &[]).await;
+    assert_eq!(adopted, CommitOutcome::BelowFloor);
+
+    leader.change_write_rules(&tenant, cards()).await.unwrap();
+    assert_eq!(other.confirmed_write_rules(&tenant).await.unwrap(), rules);
+}
+
+#[tokio::test]
+async fn masking_needs_the_level_at_which_every_node_masks() {
+    let config = Config {
+        new_store_level: Level::OLDEST_WRITTEN,
+        ..Config::default()
+    };
+    let (catalog, tenant) = (join(&Store::in_memory(), config).await, Tenant::default());
+    let refusal = catalog.change_write_rules(&tenant, cards()).await;
+    assert!(refusal.unwrap_err().to_string().contains("stratum upgrade"));
+}
