@@ -4,6 +4,8 @@ use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use nix::sched::{CpuSet, sched_setaffinity};
@@ -149,6 +151,39 @@ impl Process {
             }
         }
         self.exit
+    }
+}
+
+/// Keeps a process at a share of its speed until this is dropped, as a cgroup's CPU quota does.
+pub struct Slowdown {
+    end: mpsc::Sender<()>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Slowdown {
+    /// A fifth of a cgroup's, so that the process is slow more than it is paused.
+    const PERIOD: Duration = Duration::from_millis(20);
+
+    /// The process must not be reaped meanwhile.
+    pub fn of(pid: u32, speed: f64) -> Self {
+        let (pid, (end, ended)) = (Pid::from_raw(pid as i32), mpsc::channel());
+        let cycle = move || {
+            while ended.recv_timeout(Self::PERIOD.mul_f64(speed)) == Err(RecvTimeoutError::Timeout)
+            {
+                kill(pid, Signal::SIGSTOP).ok();
+                std::thread::sleep(Self::PERIOD.mul_f64(1.0 - speed));
+                kill(pid, Signal::SIGCONT).ok();
+            }
+        };
+        let thread = Some(std::thread::spawn(cycle));
+        Self { end, thread }
+    }
+}
+
+impl Drop for Slowdown {
+    fn drop(&mut self) {
+        self.end.send(()).ok();
+        self.thread.take().map(JoinHandle::join);
     }
 }
 

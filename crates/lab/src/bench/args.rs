@@ -315,6 +315,9 @@ pub struct RigArgs {
     /// What befalls the catalog's leader half-way through.
     #[arg(long, default_value_ifs = by_preset([("failure", "kill")]))]
     pub fault: Option<Fault>,
+    /// What happens in the middle of `--preset storm`.
+    #[arg(long, value_enum, default_value_t)]
+    pub incident: Incident,
     /// Keep the nodes' logs in this folder.
     #[arg(long)]
     pub logs: Option<PathBuf>,
@@ -324,6 +327,20 @@ pub struct RigArgs {
 pub enum Fault {
     Kill,
     Pause,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, ValueEnum, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Incident {
+    /// After an old backlog, ingest triples and a third of the nodes die.
+    #[default]
+    Surge,
+    /// One query node has a quarter of its speed.
+    SlowNode,
+    /// The bucket allows 40% of the requests that it had been getting.
+    ThrottledBucket,
+    /// Nothing: to compare crowds of different sizes.
+    None,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

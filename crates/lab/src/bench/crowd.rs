@@ -22,7 +22,7 @@ use super::past::Past;
 use super::question::Question;
 use super::search::Search;
 use super::system::System;
-use crate::client::Fleet;
+use crate::client::{Failure, Fleet};
 use crate::kestrel::{self, Dice, Stream};
 use crate::load::Ledger;
 
@@ -44,10 +44,27 @@ pub enum Asker {
     Alone,
 }
 
+/// One panel of one open dashboard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct PanelId {
+    pub dashboard: usize,
+    pub place: usize,
+}
+
+/// One load of a panel.
+#[derive(Clone, Copy)]
+struct Refresh {
+    panel: PanelId,
+    /// If this is a timed refresh, when the next one replaces it. A person waits for the first load.
+    replaced: Option<Instant>,
+}
+
 /// One query, as the one who waited for it saw it.
 pub struct Sample {
     pub kind: Kind,
     pub asker: Asker,
+    /// The panel that shows the answer.
+    pub panel: Option<PanelId>,
     pub due: Instant,
     pub calls: Vec<Call>,
 }
@@ -60,6 +77,8 @@ pub struct Call {
     pub during: Range<i64>,
     /// The place in the fleet of the node that was asked last.
     pub node: usize,
+    /// How often it was refused and asked again. The times are those of the last try.
+    pub refusals: u32,
     pub reply: Result<QueryReply, String>,
 }
 
@@ -108,8 +127,9 @@ impl Crowd {
                 askers.spawn(self.clone().investigator(dice(), end));
             }
             let boards: Vec<Dice> = (0..DISTINCT_DASHBOARDS).map(|_| dice()).collect();
-            for board in boards.into_iter().cycle().take(self.args.dashboards) {
+            for (number, board) in (0..self.args.dashboards).zip(boards.into_iter().cycle()) {
                 askers.spawn(self.clone().viewer(
+                    number,
                     board,
                     DASHBOARDS_OPEN_WITHIN.mul_f64(dice().fraction()),
                     end,
@@ -132,8 +152,8 @@ impl Crowd {
                     end,
                 ));
             }
-            for _ in 0..self.args.dashboards {
-                askers.spawn(self.clone().dashboard(dice(), end));
+            for number in 0..self.args.dashboards {
+                askers.spawn(self.clone().dashboard(number, dice(), end));
             }
         }
         askers
@@ -171,27 +191,58 @@ impl Crowd {
     /// A query is tried once: a refusal is a failure. Only one that was sent to a struck or silent
     /// node moves to another.
     pub async fn call(&self, question: Question) -> Call {
-        let (asked, nodes) = (Instant::now(), self.fleet.clients());
-        let sent = kestrel::now();
-        let (node, reply) = loop {
-            let node = self.turn.fetch_add(1, Ordering::Relaxed) % nodes.len();
-            let asking = self.fleet.unless_lost(
+        self.call_until(question, None).await
+    }
+
+    /// A timed refresh does as in the web UI: it is marked as background work, and after a 429 it waits
+    /// for one to two times the `Retry-After` and asks again, unless it has been `replaced` by then.
+    async fn call_until(&self, question: Question, replaced: Option<Instant>) -> Call {
+        let mut refusals = 0;
+        loop {
+            let (asked, sent) = (Instant::now(), kestrel::now());
+            let (node, reply) = self.try_once(&question, replaced.is_some()).await;
+            if let Err(error) = &reply
+                && let Some(&Failure::Refused {
+                    status: 429,
+                    retry_after: Some(pause),
+                    ..
+                }) = error.downcast_ref()
+                && let again = Instant::now() + pause.mul_f64(rand::random_range(1.0..2.0))
+                && Some(again) < replaced
+            {
+                refusals += 1;
+                sleep_until(again.into()).await;
+                continue;
+            }
+            return Call {
+                question,
+                asked,
+                answered: Instant::now(),
+                during: sent..kestrel::now(),
                 node,
-                self.system.ask(&nodes[node], &question, self.args.timeout),
-            );
+                refusals,
+                reply: reply.map_err(|error| format!("{error:#}")),
+            };
+        }
+    }
+
+    async fn try_once(
+        &self,
+        question: &Question,
+        is_background: bool,
+    ) -> (usize, Result<QueryReply>) {
+        let nodes = self.fleet.clients();
+        loop {
+            let node = self.turn.fetch_add(1, Ordering::Relaxed) % nodes.len();
+            let client = nodes[node].clone().in_background(is_background);
+            let asking = self.system.ask(&client, question, self.args.timeout);
             tokio::select! {
                 biased;
                 () = self.struck[node].cancelled() => {}
-                reply = asking => if let Some(reply) = reply { break (node, reply) },
+                reply = self.fleet.unless_lost(node, asking) => if let Some(reply) = reply {
+                    return (node, reply);
+                },
             }
-        };
-        Call {
-            question,
-            asked,
-            answered: Instant::now(),
-            during: sent..kestrel::now(),
-            node,
-            reply: reply.map_err(|error| format!("{error:#}")),
         }
     }
 
@@ -247,7 +298,7 @@ impl Crowd {
                 compose(kind, &focus, &crowd.sources(), &mut dice)
             })
             .await?;
-            self.query(kind, Asker::Person, questions, Instant::now())
+            self.query(kind, Asker::Person, None, questions, Instant::now())
                 .await;
         }
         Ok(())
@@ -262,26 +313,43 @@ impl Crowd {
         thought < end
     }
 
-    async fn dashboard(self: Arc<Self>, mut dice: Dice, end: Instant) -> Result<()> {
+    async fn dashboard(self: Arc<Self>, number: usize, mut dice: Dice, end: Instant) -> Result<()> {
         let focus = Focus::everyday(&mut dice, &self.stored[0], kestrel::now());
-        let mut due = Instant::now() + DASHBOARDS_OPEN_WITHIN.mul_f64(dice.fraction());
-        let mut panels = Vec::new();
-        while due < end {
-            sleep_until(due.into()).await;
+        let opened = Instant::now() + DASHBOARDS_OPEN_WITHIN.mul_f64(dice.fraction());
+        self.keep_open(number, opened..end, || {
             // Every refresh rolls the same dice, and so shows the same panels.
             let (focus, mut dice) = (focus.ending(kestrel::now()), dice.clone());
-            for kind in Kind::PANELS {
-                let (crowd, questions) = (
-                    self.clone(),
-                    compose(kind, &focus, &self.sources(), &mut dice),
-                );
-                panels.push(tokio::spawn(async move {
-                    crowd.query(kind, Asker::Dashboard, questions, due).await
+            let panel = |kind| (kind, compose(kind, &focus, &self.sources(), &mut dice));
+            Kind::PANELS.map(panel).into()
+        })
+        .await
+    }
+
+    /// Loads a dashboard's `panels` at the start of the `period`, and again at each refresh, whether
+    /// or not the last has been answered.
+    async fn keep_open(
+        self: &Arc<Self>,
+        dashboard: usize,
+        period: Range<Instant>,
+        panels: impl Fn() -> Vec<(Kind, Vec<Question>)>,
+    ) -> Result<()> {
+        let (mut due, mut loads) = (period.start, Vec::new());
+        while due < period.end {
+            sleep_until(due.into()).await;
+            let next = due + self.args.refresh;
+            for (place, (kind, questions)) in panels().into_iter().enumerate() {
+                let refresh = Some(Refresh {
+                    panel: PanelId { dashboard, place },
+                    replaced: (due > period.start).then_some(next),
+                });
+                let crowd = self.clone();
+                loads.push(tokio::spawn(async move {
+                    (crowd.query(kind, Asker::Dashboard, refresh, questions, due)).await
                 }));
             }
-            due += self.args.refresh;
+            due = next;
         }
-        Ok(try_join_all(panels).await.map(drop)?)
+        Ok(try_join_all(loads).await.map(drop)?)
     }
 
     /// A person in a lifelike benchmark, who narrows one search after another.
@@ -308,7 +376,8 @@ impl Crowd {
                 true => Asker::LastMinute,
                 false => Asker::Person,
             };
-            self.query(kind, asker, questions, Instant::now()).await;
+            self.query(kind, asker, None, questions, Instant::now())
+                .await;
             under_way = investigation.narrowed();
         }
         Ok(())
@@ -327,6 +396,7 @@ impl Crowd {
         self.query(
             kind,
             Asker::Alone,
+            None,
             questions.into_iter().map(patient).collect(),
             Instant::now(),
         )
@@ -362,6 +432,7 @@ impl Crowd {
     /// panels.
     async fn viewer(
         self: Arc<Self>,
+        number: usize,
         board: Dice,
         opens_after: Duration,
         end: Instant,
@@ -369,22 +440,12 @@ impl Crowd {
         let (crowd, mut dice) = (self.clone(), board.clone());
         let subject =
             tokio::task::spawn_blocking(move || crowd.begin(&mut dice).for_dashboard()).await?;
-        let (mut due, mut panels) = (Instant::now() + opens_after, Vec::new());
-        while due < end {
-            sleep_until(due.into()).await;
+        self.keep_open(number, Instant::now() + opens_after..end, || {
             let (now, mut dice) = (kestrel::now(), board.clone());
-            for kind in Kind::SEARCH_PANELS {
-                let (crowd, questions) = (
-                    self.clone(),
-                    subject.ask(kind, &self.sources(), now, &mut dice),
-                );
-                panels.push(tokio::spawn(async move {
-                    crowd.query(kind, Asker::Dashboard, questions, due).await
-                }));
-            }
-            due += self.args.refresh;
-        }
-        Ok(try_join_all(panels).await.map(drop)?)
+            let panel = |kind| (kind, subject.ask(kind, &self.sources(), now, &mut dice));
+            Kind::SEARCH_PANELS.map(panel).into()
+        })
+        .await
     }
 
     fn sources(&self) -> Sources<'_> {
@@ -405,16 +466,18 @@ impl Crowd {
         &self,
         kind: Kind,
         asker: Asker,
+        refresh: Option<Refresh>,
         mut questions: Vec<Question>,
         mut due: Instant,
     ) {
         if self.args.foreseen && !questions.iter().all(clickhouse::is_foreseen) {
             return;
         }
+        let call = |question| self.call_until(question, refresh.and_then(|it| it.replaced));
         if let [Question::Search(search)] = &mut questions[..]
             && let Some(overview) = search.overview()
         {
-            let call = self.call(Question::Search(overview)).await;
+            let call = call(Question::Search(overview)).await;
             let basis = call
                 .reply
                 .as_ref()
@@ -423,6 +486,8 @@ impl Crowd {
             self.samples.lock().push(Sample {
                 kind: Kind::Overview,
                 asker,
+                // Without it, the panel has failed.
+                panel: refresh.map(|it| it.panel).filter(|_| basis.is_none()),
                 due,
                 calls: vec![call],
             });
@@ -434,10 +499,11 @@ impl Crowd {
                 Instant::now()
             };
         }
-        let calls = join_all(questions.into_iter().map(|question| self.call(question))).await;
+        let calls = join_all(questions.into_iter().map(call)).await;
         self.samples.lock().push(Sample {
             kind,
             asker,
+            panel: refresh.map(|it| it.panel),
             due,
             calls,
         });

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use itertools::Itertools;
 use reqwest::header::ACCEPT;
 use serde::Deserialize;
@@ -15,7 +15,7 @@ use super::question::{Condition, Place};
 use super::search::{BUCKETS, Basis, Search, View};
 use super::stratum::timestamp;
 use super::table::parse_time;
-use crate::client::{Client, Stats};
+use crate::client::{Client, Failure, Stats};
 use crate::kestrel::{Attribute, Signal};
 
 /// The route, and the body to post to it.
@@ -103,8 +103,9 @@ pub async fn ask(node: &Client, search: &Search, timeout: Duration) -> Result<Qu
     let mut progress = Progress::default();
     let reading = async {
         let mut response = request.send().await?;
-        let status = response.status();
-        ensure!(status.is_success(), "{status}: {}", response.text().await?);
+        if !response.status().is_success() {
+            return Err(Failure::of(response).await.into());
+        }
         let mut unread = Vec::new();
         while let Some(chunk) = response.chunk().await? {
             let mut searched = unread.len();

@@ -18,7 +18,7 @@ use super::question::{
 };
 use super::routes;
 use super::search::Basis;
-use crate::client::{Client, Query};
+use crate::client::{Client, Failure, Query};
 use crate::kestrel::{Attribute, Level, Signal};
 
 pub async fn ask(node: &Client, question: &Question, timeout: Duration) -> Result<QueryReply> {
@@ -93,7 +93,7 @@ async fn ask_jaeger(node: &Client, path: &str) -> Result<QueryReply> {
     let traces = match response.status() {
         StatusCode::NOT_FOUND => Vec::new(),
         StatusCode::OK => response.json::<JaegerTraces>().await?.data,
-        status => bail!("{status}: {}", response.text().await?),
+        _ => bail!(Failure::of(response).await),
     };
     let answer = Answer::Traces(traces.iter().map(JaegerTrace::read).try_collect()?);
     Ok(QueryReply::new(answer, stale, requests?, bytes_read?))

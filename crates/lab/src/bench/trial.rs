@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::future::{OptionFuture, join_all};
@@ -14,7 +14,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::args::CrowdArgs;
 use super::class::Class;
-use super::crowd::{Asker, Call, Crowd, Sample};
+use super::crowd::{Asker, Call, Crowd, PanelId, Sample};
 use super::kind::{self, Kind};
 use super::oracle::Sent;
 use super::past::Past;
@@ -53,12 +53,22 @@ pub enum Row {
 pub struct Judged {
     pub queries: Vec<Query>,
     pub tally: Tally,
+    panels: Vec<Panel>,
+}
+
+/// What one panel of one open dashboard showed.
+struct Panel {
+    opened: Instant,
+    /// Of each right answer, when it was asked for and when it came, in the order of their coming.
+    answers: Vec<Range<Instant>>,
 }
 
 pub struct Query {
     pub due: Instant,
     pub row: Row,
     pub measured: Measurements,
+    /// How often a timed refresh was refused, and asked again.
+    pub refusals: u32,
     /// They were made side by side.
     pub requests: Vec<Request>,
 }
@@ -150,12 +160,49 @@ impl Trial {
                 due: sample.due,
                 row: Row::of(&measured),
                 measured,
+                refusals: sample.calls.iter().map(|it| it.refusals).sum(),
                 requests: sample.calls.iter().map(Request::of).collect(),
             };
+            let panels = Panel::all_of(&answers.samples, &verdict.outcomes);
             let queries = answers.samples.iter().zip(verdict.outcomes);
             let queries = queries.map(query).collect();
-            Judged { queries, tally }
+            Judged {
+                queries,
+                tally,
+                panels,
+            }
         })
+    }
+}
+
+impl Panel {
+    fn all_of(samples: &[Sample], outcomes: &[Measurements]) -> Vec<Self> {
+        let loads = samples.iter().zip(outcomes);
+        let loads = loads.filter_map(|load| Some((load.0.panel?, load)));
+        let panel = |(_, loads): (PanelId, Vec<(&Sample, &Measurements)>)| {
+            let answered = loads.iter().filter(|it| it.1.wait_ms.is_finite());
+            let answers = answered.filter_map(|(Sample { calls, .. }, _)| {
+                let asked = calls.iter().map(|it| it.asked).min()?;
+                Some(asked..calls.iter().map(|it| it.answered).max()?)
+            });
+            Some(Self {
+                opened: loads.iter().map(|it| it.0.due).min()?,
+                answers: answers.sorted_by_key(|it| it.end).collect(),
+            })
+        };
+        Vec::from_iter(loads.into_group_map().into_iter().filter_map(panel))
+    }
+
+    /// An answer is as old as its request, and a panel without one is as old as its dashboard.
+    fn greatest_age(&self, period: &Range<Instant>) -> Duration {
+        let (mut shown, mut greatest) = (self.opened, Duration::ZERO);
+        for answer in self.answers.iter().take_while(|it| it.end < period.end) {
+            if period.contains(&answer.end) {
+                greatest = greatest.max(answer.end - shown);
+            }
+            shown = shown.max(answer.start);
+        }
+        greatest.max(period.end.saturating_duration_since(shown))
     }
 }
 
@@ -207,5 +254,36 @@ impl Judged {
         let own = self.queries.iter();
         let own = own.filter(|it| period.contains(&it.due) && rows.contains(&it.row));
         report::summarise(&own.map(|it| &it.measured).collect_vec())
+    }
+
+    /// The greatest age that any panel's answer reached in the period, if a dashboard was open.
+    pub fn oldest_panel(&self, period: &Range<Instant>) -> Option<Duration> {
+        self.panels.iter().map(|it| it.greatest_age(period)).max()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_panel_ages_from_the_request_of_its_newest_answer() {
+        let opened = Instant::now();
+        let at = |it: Range<u64>| {
+            opened + Duration::from_secs(it.start)..opened + Duration::from_secs(it.end)
+        };
+        // Seconds of each answer's request and arrival, the period, the age.
+        for (answers, period, age) in [
+            (vec![], 0..50, 50),
+            (vec![0..1, 30..32, 60..61], 0..70, 32),
+            (vec![0..1, 30..32, 60..61], 62..70, 10),
+            (vec![0..1, 85..88], 0..100, 88),
+            (vec![0..1, 85..88], 0..50, 50),
+            (vec![60..61, 30..70], 65..100, 40),
+        ] {
+            let answers = answers.into_iter().map(at).collect();
+            let found = Panel { opened, answers }.greatest_age(&at(period.clone()));
+            assert_eq!(found.as_secs(), age, "{period:?}");
+        }
     }
 }

@@ -247,6 +247,7 @@ pub fn outcome(
         asker,
         due,
         calls,
+        ..
     }: &Sample,
     wrong_calls: usize,
 ) -> Measurements {

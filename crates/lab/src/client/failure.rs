@@ -45,7 +45,7 @@ impl Failure {
         )
     }
 
-    pub(super) async fn of(response: Response) -> Self {
+    pub(crate) async fn of(response: Response) -> Self {
         #[derive(Deserialize)]
         struct QueryError {
             error: String,

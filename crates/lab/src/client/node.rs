@@ -48,6 +48,7 @@ pub struct Client {
     url: String,
     key: Option<String>,
     timeout: Duration,
+    is_background: bool,
 }
 
 impl Client {
@@ -67,6 +68,7 @@ impl Client {
             url: url.trim_end_matches('/').to_owned(),
             key: None,
             timeout: Duration::from_secs(120),
+            is_background: false,
         }
     }
 
@@ -88,6 +90,14 @@ impl Client {
     /// How long a call may take before it is a [`Failure::NoAnswer`].
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    /// Says of each request that nobody is waiting to read its answer.
+    pub fn in_background(self, is_background: bool) -> Self {
+        Self {
+            is_background,
+            ..self
+        }
     }
 
     pub fn url(&self) -> &str {
@@ -180,10 +190,13 @@ impl Client {
     }
 
     fn request(&self, method: reqwest::Method, path: &str) -> RequestBuilder {
-        let request = self
+        let mut request = self
             .http
             .request(method, format!("{}{path}", self.url))
             .timeout(self.timeout);
+        if self.is_background {
+            request = request.header("Stratum-Priority", "background");
+        }
         self.key.iter().fold(request, RequestBuilder::bearer_auth)
     }
 }

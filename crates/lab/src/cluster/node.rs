@@ -12,7 +12,7 @@ use nix::sys::signal::Signal;
 use super::port::Port;
 use super::store::Store;
 use crate::client::Client;
-use crate::process::{Process, Usage};
+use crate::process::{Process, Slowdown, Usage};
 
 /// Far beyond any healthy start or drain, even on a crowded machine.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -248,6 +248,11 @@ impl Node {
 
     pub fn pause(&self) {
         self.process.iter().for_each(Process::pause);
+    }
+
+    /// `None` if it is not running.
+    pub fn slow_down(&self, speed: f64) -> Option<Slowdown> {
+        Some(Slowdown::of(self.pid()?, speed))
     }
 
     pub fn resume(&self) {

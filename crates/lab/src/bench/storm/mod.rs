@@ -10,6 +10,9 @@
 //! | storm | 40% | the rate triples, mostly from one service, and a third of the writers and of the query nodes are killed, the leader among them |
 //! | after | 30% | the rate is as at first. The dead stay dead |
 //!
+//! With another `--incident` there is no backlog, the rate stays, and nothing is killed. One query node
+//! is slow in the third phase, or the bucket is throttled.
+//!
 //! Then compaction may catch up, the whole store is counted, and the answers are checked.
 
 mod report;
@@ -22,7 +25,7 @@ use futures::future::try_join_all;
 use tokio::time::sleep_until;
 use tokio_util::sync::CancellationToken;
 
-use super::args::{Args, CrowdArgs, RigArgs};
+use super::args::{Args, CrowdArgs, Incident, RigArgs};
 use super::oracle::Sent;
 use super::past::Past;
 use super::rig;
@@ -46,6 +49,10 @@ const BACKLOG_SIZE: f64 = 2.0;
 const BACKLOG_AGE: Duration = Duration::from_secs(3_600);
 /// Of eight requests each.
 const BACKLOG_SLICES_IN_FLIGHT: u64 = 256;
+
+const SLOW_NODE_SPEED: f64 = 0.25;
+/// Of the requests that the bucket got in the phase before.
+const THROTTLED_SHARE: f64 = 0.4;
 
 /// The main benchmark's query nodes have so many cores for the whole crowd.
 const CORES_FOR_CROWD: usize = 24;
@@ -159,7 +166,10 @@ async fn storm(
         let stream = Stream::live(seed + number, (rate as f64 * share) as u64, storm_time);
         sender(stream.of(*profile), &phases.storm)
     }));
-    let senders = Vec::from_iter([&live, &quiet, &backlog].into_iter().chain(&surges));
+    let mut senders = vec![&live, &quiet];
+    if args.rig.incident == Incident::Surge {
+        senders.extend([&backlog].into_iter().chain(&surges));
+    }
 
     let of_live = (live.stream.clone(), live.ledger.clone());
     let query_cores = cluster.nodes[writers..].iter().map(|it| it.spec.cpus.len());
@@ -176,8 +186,20 @@ async fn storm(
         let before = cpu_seconds(&cluster);
         sleep_until(phases.calm.end.into()).await;
         let calm_cores = (cpu_seconds(&cluster) - before) / half.as_secs_f64();
-        sleep_until(phases.storm.start.into()).await;
-        let killed = kill_a_third(&mut cluster, &trial).await?;
+        let mut killed = 0;
+        match args.rig.incident {
+            Incident::Surge => {
+                sleep_until(phases.storm.start.into()).await;
+                killed = kill_a_third(&mut cluster, &trial).await?;
+            }
+            Incident::SlowNode => {
+                sleep_until(phases.storm.start.into()).await;
+                let _slow = cluster.nodes[writers].slow_down(SLOW_NODE_SPEED);
+                sleep_until(phases.storm.end.into()).await;
+            }
+            Incident::ThrottledBucket => throttle(&bucket.control(), &phases).await?,
+            Incident::None => {}
+        }
         anyhow::Ok((calm_cores, killed))
     };
     eprintln!(
@@ -208,6 +230,7 @@ async fn storm(
     sent.extend(stored.chain([&history]).map(Sent::before));
     let judged = tokio::task::block_in_place(|| judge(&sent));
     Ok(Report::of(&Seen {
+        incident: args.rig.incident,
         phases: &phases,
         judged: &judged,
         senders: &senders,
@@ -266,6 +289,23 @@ async fn start_nodes(args: &RigArgs, bucket: &s3::Server) -> Result<Cluster> {
     }
     cluster.start_stopped().await?;
     Ok(cluster)
+}
+
+/// Counts the bucket's requests from now until the storm, and allows a share of that rate during it.
+async fn throttle(bucket: &s3::Control, phases: &Phases) -> Result<()> {
+    let (before, since) = (bucket.counters().await?, Instant::now());
+    sleep_until(phases.storm.start.into()).await;
+    let served = bucket.counters().await?.since(&before).sum(|_, _| true);
+    let usual_rate = served.requests as f64 / since.elapsed().as_secs_f64();
+    let (usual, allowed) = (bucket.conditions().await?, usual_rate * THROTTLED_SHARE);
+    eprintln!("the bucket allows {allowed:.0} requests a second, of {usual_rate:.0}");
+    let throttled = s3::Conditions {
+        requests_per_second: Some(allowed as u32),
+        ..usual.clone()
+    };
+    bucket.set_conditions(&throttled).await?;
+    sleep_until(phases.storm.end.into()).await;
+    bucket.set_conditions(&usual).await
 }
 
 /// Returns how many writers died. As many query nodes did.
