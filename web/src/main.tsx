@@ -4,7 +4,7 @@ import "./ui/controls.css";
 import { QueryClient, QueryClientProvider } from "@tanstack/react-query";
 import { StrictMode } from "react";
 import { createRoot } from "react-dom/client";
-import { ApiError, SILENT } from "./api/request";
+import { isWorthRetrying } from "./api/refreshing";
 import { App } from "./shell/App";
 
 const client = new QueryClient({
@@ -16,9 +16,7 @@ const client = new QueryClient({
       structuralSharing: false,
       // The server may well be reachable when the internet is not.
       networkMode: "always",
-      // A query that ran out of time would only do so again, at the cluster's expense. Silence is told at once.
-      retry: (failures, error) =>
-        failures < 2 && error instanceof ApiError && error.retryable && ![504, SILENT].includes(error.status),
+      retry: isWorthRetrying,
     },
   },
 });

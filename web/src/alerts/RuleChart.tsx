@@ -1,6 +1,7 @@
 // A rule's measure over its last windows, with its limits, to choose those by.
 
-import { useQuery } from "@tanstack/react-query";
+import { useMemo } from "react";
+import { useRefreshing } from "../api/refreshing";
 import { pause } from "../api/request";
 import type { AlertRule } from "../api/saved";
 import * as api from "../api/search";
@@ -9,6 +10,7 @@ import { POLL_MS } from "../saved/drafts";
 import type { Limits } from "../table/chart";
 import { ResultChart } from "../table/ResultChart";
 import { lengthMs } from "../time/format";
+import { Age } from "../ui/Age";
 import { Caveats } from "../ui/Cost";
 import { Loading } from "../ui/Notice";
 import { refreshes } from "../url/route";
@@ -49,18 +51,20 @@ function Measure({
   limits: Limits;
   everyMs: number;
 }) {
-  const { data, error } = useQuery({
-    queryKey: ["rule", "chart", scope, refreshes.use()],
-    refetchInterval: Math.max(everyMs, POLL_MS),
-    queryFn: ({ signal }) => pause(TYPING_PAUSE_MS).then(() => api.table(scope, signal)),
-    select: (table) => onlyMeasure(table, measure),
-  });
+  const refreshMs = Math.max(everyMs, POLL_MS);
+  const answer = useRefreshing(
+    ["rule", "chart", scope, refreshes.use()],
+    (signal) => pause(TYPING_PAUSE_MS).then(() => api.table(scope, signal)),
+    refreshMs,
+  );
+  const data = useMemo(() => answer.data && onlyMeasure(answer.data, measure), [answer.data, measure]);
   // The preview below says what is wrong with the rule itself.
-  if (error) return <p className="muted">This search could not be drawn.</p>;
+  if (answer.error && !data) return <p className="muted">This search could not be drawn.</p>;
   if (!data) return <Loading>Searching</Loading>;
   if (data.rows.length === 0) return <p className="muted">Nothing matches.</p>;
   return (
     <>
+      <Age of={answer} refreshMs={refreshMs} />
       <Caveats answers={[data]} />
       <ResultChart key={`${limits.above} ${limits.below}`} table={data} elapsed={api.elapsed(data)} limits={limits} />
     </>

@@ -24,6 +24,8 @@ export class ApiError extends Error {
     readonly at?: Place,
     /** A 404 can be: what is missing may have been stored since. */
     readonly stale = false,
+    /** How long the server asks to be left alone. */
+    readonly retryAfterMs?: number,
   ) {
     super(message);
   }
@@ -60,6 +62,14 @@ const SILENCE_MAX_MS = 45_000;
 /** The status of an `ApiError` for that. */
 export const SILENT = 408;
 
+const backgroundSignals = new WeakSet<AbortSignal>();
+
+/** Marks the requests that are made with this signal: nobody is waiting to read them, so people go first. */
+export function inBackground(signal: AbortSignal) {
+  backgroundSignals.add(signal);
+  return signal;
+}
+
 export type OnPreview<T> = (soFar: T & { progress: number }) => void;
 
 /** A GET, or with a body a POST, unless it is a `change`. Any failure but cancellation is an `ApiError`. */
@@ -76,6 +86,7 @@ export async function request(
   const tenant = tabTenant.get() || lastChosenTenant.get();
   if (tenant) headers.set("stratum-tenant", encodeURIComponent(tenant));
   if (onPreview) headers.set("accept", LINES);
+  if (backgroundSignals.has(signal)) headers.set("stratum-priority", "background");
   const silence = new AbortController();
   let timer: ReturnType<typeof setTimeout> | undefined;
   const heard = () => {
@@ -100,7 +111,7 @@ export async function request(
   // Jaeger's formats have no field for it.
   const stale = response.headers.has("stratum-stale");
   if (status < 300) return { text, headers: response.headers, stale };
-  const error = failure(status, text, stale);
+  const error = failure(status, text, stale, Number(response.headers.get("retry-after")) * 1000 || undefined);
   if (error.status === 401) {
     signInPath.set(response.headers.get("stratum-sign-in"));
     keyRefusal.set(error.message);
@@ -169,11 +180,11 @@ export async function orNewest<Request extends { snapshot?: number }, Reply exte
   }
 }
 
-function failure(status: number, text: string, stale: boolean): ApiError {
+function failure(status: number, text: string, stale: boolean, retryAfterMs?: number): ApiError {
   try {
     // Jaeger's formats do not say whether to try again.
     const { error, retryable = status === 503, at } = JSON.parse(text);
-    return new ApiError(String(error ?? text), status, Boolean(retryable), at, stale);
+    return new ApiError(String(error ?? text), status, Boolean(retryable), at, stale, retryAfterMs);
   } catch {
     return new ProxyError(`Something in front of Stratum answered with status ${status}.`, status, status >= 500);
   }

@@ -1,7 +1,7 @@
 // One search of a dashboard: a chart, some figures, or its newest rows.
 
-import { useQuery } from "@tanstack/react-query";
 import type { ReactNode } from "react";
+import { useRefreshing } from "../api/refreshing";
 import type * as saved from "../api/saved";
 import * as api from "../api/search";
 import { Lines } from "../records/Lines";
@@ -12,6 +12,7 @@ import { ResultChart, showMeasure } from "../table/ResultChart";
 import { ResultTable } from "../table/ResultTable";
 import { Skipped } from "../table/Skipped";
 import type { Interval, Range } from "../time/range";
+import { Age } from "../ui/Age";
 import { Caveats } from "../ui/Cost";
 import { Loading } from "../ui/Notice";
 import { plural } from "../ui/numbers";
@@ -36,14 +37,14 @@ interface Props {
 export function Panel({ panel, added, range, refreshMs, onZoom, children }: Props) {
   const { query, signal = "logs", filters = [], width = WIDTH_DEFAULT } = panel;
   const scope = api.rounded({ signal, query, filters: [...filters, ...added], ...range });
-  const { data, error } = useQuery<api.Page | api.StatsTable>({
-    queryKey: ["panel", scope, refreshes.use()],
-    queryFn: ({ signal }) =>
-      rowsQuery(query) === query ? api.search({ ...scope, limit: ROWS }, signal) : api.table(scope, signal),
-    refetchInterval: refreshMs || false,
-  });
+  const answer = useRefreshing<api.Page | api.StatsTable>(
+    ["panel", scope, refreshes.use()],
+    (signal) => (rowsQuery(query) === query ? api.search({ ...scope, limit: ROWS }, signal) : api.table(scope, signal)),
+    refreshMs,
+  );
+  const { data, error } = answer;
   const title = panel.title ?? (query || `All ${signal}`);
-  const pin = data && !error ? api.pin(scope, data) : range;
+  const pin = data ? api.pin(scope, data) : range;
   return (
     <section className="panel" aria-label={title} style={{ gridColumnEnd: `span ${width}` }}>
       <header>
@@ -58,9 +59,10 @@ export function Panel({ panel, added, range, refreshMs, onZoom, children }: Prop
           Only <code>{scope.filters!.join(" ")}</code>
         </p>
       )}
+      <Age of={answer} refreshMs={refreshMs} />
       <Caveats answers={[data]} />
-      {data && !error && <Omissions answer={data} />}
-      {error ? (
+      {data && <Omissions answer={data} />}
+      {error && !data ? (
         <p className="aside bad" role="alert">
           {error.message}
         </p>
