@@ -33,7 +33,7 @@ envFrom: []
 serviceAccountAnnotations: {}
 podLabels: {}
 
-# A Deployment for each. A role can override anything in `defaults`. See docs/sizing.md.
+# A Deployment for each, spread over zones and machines. A role can override anything in `defaults`. See docs/sizing.md.
 roles:
   # One leads and one stands by.
   catalog: { replicas: 2 }

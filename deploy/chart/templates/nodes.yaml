@@ -33,12 +33,24 @@ spec:
       securityContext: { runAsNonRoot: true, seccompProfile: { type: RuntimeDefault } }
       nodeSelector: {{ toJson $role.nodeSelector }}
       tolerations: {{ toJson $role.tolerations }}
+      # Neither of these keeps a pod from starting, so those of a lost zone move to the others.
       topologySpreadConstraints:
-        - topologyKey: kubernetes.io/hostname
+        - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
             matchLabels: {{ toJson $labels }}
+          # Or the pods that a rollout is about to end would count.
+          matchLabelKeys: [pod-template-hash]
+      # No second constraint, which the scheduler would ignore on machines without a zone.
+      affinity:
+        podAntiAffinity:
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm:
+                topologyKey: kubernetes.io/hostname
+                labelSelector:
+                  matchLabels: {{ toJson $labels }}
       volumes:
         - { name: secrets, secret: { secretName: {{ quote $.Values.secret }} } }
         - { name: cache, emptyDir: {} }

@@ -82,6 +82,10 @@ async fn it_installs_with_all_its_parts_and_its_nodes_meet_the_restricted_standa
     for pod in &nodes {
         let variables = pod["spec"]["containers"][0]["env"].as_array().unwrap();
         assert!(variables.contains(&json!({"name": "STRATUM_ID_SHARDS", "value": "8"})));
+        let spread = &pod["spec"]["topologySpreadConstraints"][0];
+        assert_eq!(spread["topologyKey"], "topology.kubernetes.io/zone");
+        let selected = &spread["labelSelector"]["matchLabels"];
+        assert_eq!(*selected, pod["metadata"]["labels"]);
     }
     for (name, pod) in [("ingest", &nodes[2]), ("query", &nodes[3])] {
         let service = format!("/api/v1/namespaces/default/services/stratum-{name}");
