@@ -87,12 +87,13 @@ struct Envelope {
     tenant: Tenant,
     person: String,
     has_key: bool,
+    is_background: bool,
     spent: Duration,
     /// They count only at [`FILTERED_PATH`].
     services: Vec<String>,
 }
 // 6 is retired.
-message!(Envelope { 1 method, 2 uri, 3 headers, 4 body, 5 tenant, 7 has_key, 8 person, 9 spent, 10 services });
+message!(Envelope { 1 method, 2 uri, 3 headers, 4 body, 5 tenant, 7 has_key, 8 person, 9 spent, 10 services, 11 is_background });
 
 pub async fn pass_on_if_outdone(
     State(node): State<AppState>,
@@ -213,6 +214,7 @@ async fn forward(
         tenant: principal.tenant.clone(),
         person: principal.person.to_string(),
         has_key: principal.subject.is_some(),
+        is_background: principal.is_background,
         spent,
         services: principal.services.patterns().unwrap_or_default().to_vec(),
     };
@@ -272,6 +274,7 @@ fn open(envelope: Envelope, is_filtered: bool) -> Option<Request> {
         scopes: Scopes::reaching([Scope::Read], &services),
         services,
         person: envelope.person.into(),
+        is_background: envelope.is_background,
         // With no quota, since the node that let it in is counting it.
         ..Principal::default()
     };
@@ -305,6 +308,7 @@ mod tests {
             tenant: Tenant::default(),
             person: String::new(),
             has_key: false,
+            is_background: false,
             services: Vec::new(),
             spent: Duration::ZERO,
         }

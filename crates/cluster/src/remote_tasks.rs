@@ -120,7 +120,7 @@ impl RemoteTasks {
         let remote_scan = self
             .present
             .join(&task.tenant, &task.request, || RemoteScan {
-                account: self.resources.scheduler.open_account(),
+                account: self.resources.scheduler.open_account_as(task.class()),
                 compiled: OnceCell::new(),
             });
         task.pass_priority_to(&remote_scan.account);
@@ -136,6 +136,7 @@ impl RemoteTasks {
             query_cpu: _,
             query_age: _,
             is_large: _,
+            is_background: _,
             snapshot: _,
             runtime_filter: _,
             time_left: _,

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use stratum_catalog::Revision;
 use stratum_model::{ObjectName, Tenant, Version};
 use stratum_scan::{
-    Account, Execution, FoundRow, GroupRows, Opening, QueryError, Result, SegmentSums, SegmentTask,
-    Split, WindowFile,
+    Account, Class, Execution, FoundRow, GroupRows, Opening, QueryError, Result, SegmentSums,
+    SegmentTask, Split, WindowFile,
 };
 use stratum_store::Spent;
 use stratum_wire::{message, oneof};
@@ -37,6 +37,7 @@ pub struct Task {
     /// The more that is, the higher its priority.
     pub query_age: Duration,
     pub is_large: bool,
+    pub is_background: bool,
     pub runtime_filter: Option<RuntimeFilter>,
     pub time_left: Duration,
     pub splits: Vec<Split>,
@@ -52,7 +53,7 @@ pub struct Task {
     pub snapshot: Option<PeerSnapshot>,
 }
 // Number 21 is retired.
-message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_left, 6 splits, 7 query_cpu, 20 query_age, 71 is_large, 8 window_files, 30 segments, 40 openings, 41 whole_spans, 70 snapshot });
+message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_left, 6 splits, 7 query_cpu, 20 query_age, 71 is_large, 72 is_background, 8 window_files, 30 segments, 40 openings, 41 whole_spans, 70 snapshot });
 
 /// See [`stratum_catalog::Catalog::snapshot_of_peer`].
 #[derive(Clone, Copy)]
@@ -73,6 +74,7 @@ impl Task {
             query_cpu: query.account.size(),
             query_age: query.account.age(),
             is_large: query.account.is_large(),
+            is_background: query.account.class() == Class::Background,
             runtime_filter: None,
             time_left: query.deadline - Instant::now(),
             splits: Vec::new(),
@@ -84,10 +86,17 @@ impl Task {
         }
     }
 
+    pub fn class(&self) -> Class {
+        match self.is_background {
+            true => Class::Background,
+            false => Class::Person,
+        }
+    }
+
     /// Ranks the work that is charged to `account` as its query is ranked where it was asked.
     pub fn pass_priority_to(&self, account: &Account) {
         account.rank_as(self.query_cpu);
-        account.inherit_age(self.query_age);
+        account.raise_to(self.class(), self.query_age);
         if self.is_large {
             account.make_large();
         }

@@ -108,7 +108,8 @@ impl Queries<NodeEngine> {
     fn for_principal(&self, principal: &Principal) -> Queries {
         let (own, row_filter) = (self.clone(), principal.services.row_filter());
         Queries {
-            engine: own.engine.for_request(principal.person.clone(), row_filter),
+            engine: (own.engine.for_request(principal.person.clone(), row_filter))
+                .in_background(principal.is_background),
             tenant: principal.tenant.clone(),
             replies: own.replies,
             large_streams: own.large_streams,

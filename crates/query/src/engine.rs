@@ -15,8 +15,8 @@ use stratum_memory::Meter;
 use stratum_model::{Nanos, Signal, SnapshotNumber, SpanKind, Tenant, TimeRange, TraceId};
 use stratum_plan::{Predicate, RegexBudget, ScanRequest};
 use stratum_scan::{
-    AggregateCache, Batches, CpuScheduler, Execution, FairPool, FairSemaphore, FooterCache, Pick,
-    QueryError, QueryMemory, ReadAhead, Repairs, Resources, Result, Stats, Window,
+    AggregateCache, Batches, Class, CpuScheduler, Execution, FairPool, FairSemaphore, FooterCache,
+    Pick, QueryError, QueryMemory, ReadAhead, Repairs, Resources, Result, Stats, Window,
 };
 use stratum_sql::{Host, Planner};
 use stratum_store::{Store, Wait};
@@ -121,6 +121,7 @@ pub type NodeEngine = Engine<()>;
 #[derive(Clone, Default)]
 pub struct Asker {
     person: Arc<str>,
+    class: Class,
     row_filter: Option<Arc<Predicate>>,
     /// For all the queries of one request. Without it each has its own.
     regexes: Option<Arc<RegexBudget>>,
@@ -309,6 +310,7 @@ impl NodeEngine {
     pub fn for_request(&self, person: Arc<str>, row_filter: Option<Predicate>) -> Engine {
         let asker = Asker {
             person,
+            class: Class::Person,
             row_filter: row_filter.map(Arc::new),
             regexes: Some(Arc::default()),
             stale_snapshot: Some(Arc::default()),
@@ -316,6 +318,16 @@ impl NodeEngine {
             log: Some(RequestLog::begin()),
         };
         Engine(self.0.clone(), asker)
+    }
+}
+
+impl Engine {
+    /// For a request whose answer nobody is waiting to read. Its queries get what people's leave.
+    pub fn in_background(mut self, is_background: bool) -> Self {
+        if is_background {
+            self.1.class = Class::Background;
+        }
+        self
     }
 }
 

@@ -14,7 +14,7 @@ use std::{
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer, Whitespace};
 use parking_lot::Mutex;
 use stratum_model::Tenant;
-use stratum_scan::{Execution, QueryError};
+use stratum_scan::{Class, Execution, QueryError};
 use stratum_sql::Grammar;
 use stratum_store::Waits;
 use tokio::time::Instant;
@@ -116,6 +116,7 @@ impl<'a> Stopwatch<'a> {
         let stats = query.map(|it| it.stats(elapsed)).unwrap_or_default();
         let on_peers = query.map(|it| it.on_peers.lock().clone());
         let on_peers = on_peers.filter(|it| !it.cpu.is_zero());
+        let is_background = query.is_some_and(|it| it.account.class() == Class::Background);
         let is_large = query.is_some_and(|it| it.account.is_large());
         let steps = query.map(|it| it.steps().to_string());
         Box::new(move |request, request_time| {
@@ -133,6 +134,7 @@ impl<'a> Stopwatch<'a> {
                 cpu_ms = millis(spent.cpu),
                 peers_cpu_ms = on_peers.as_ref().map(|it| millis(it.cpu)),
                 large = is_large.then_some(true),
+                background = is_background.then_some(true),
                 longest_poll_ms = millis(spent.longest_poll),
                 waits = spent.to_string(),
                 waits_on_peers = on_peers.as_ref().map(|it| it.to_string()),

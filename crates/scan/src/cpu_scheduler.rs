@@ -4,9 +4,9 @@
 //! 1. A query is *large* once it is known to be a scan ([`stratum_plan::Lane`]), or has used as much CPU time
 //!    as one. Its tasks then run in *the back*: on threads of their own, since not all work yields.
 //! 2. A query's *size* is the CPU time that it has used. Its *rank* is the number of times that has doubled.
-//! 3. Whenever a thread is free, it polls a task of the lowest rank, and within it of the oldest query:
-//!    finishing one by one beats all finishing last (`run_queue`). A query gains a rank each time its
-//!    age doubles (highest response ratio next), so a stream of small ones cannot starve it.
+//! 3. Whenever a thread is free, it polls a task of the highest [`Class`], then of the lowest rank, and then
+//!    of the oldest query: finishing one by one beats all finishing last (`run_queue`). A query gains a rank
+//!    each time its age doubles (highest response ratio next), so a stream of small ones cannot starve it.
 //! 4. Long work takes one of its query's CPU permits, and yields its thread between row groups.
 //! 5. Work that goes on for long without yielding gives up its thread (`long_poll`).
 //! 6. Each poll waits for a core that the node's writes have left, and in the back for one that the front
@@ -18,7 +18,7 @@ use std::{
     future::poll_fn,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     task::Poll,
     time::Duration,
@@ -53,6 +53,22 @@ const CPU_PER_GET: Duration = Duration::from_micros(150);
 /// A thread is not offered to others sooner, since that costs some microseconds.
 pub(crate) const TIME_SLICE: Duration = Duration::from_micros(500);
 
+/// Who waits for some work. A class gets only a tenth of the time for which a higher one keeps it waiting.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    /// Nobody, as when a dashboard refreshes itself.
+    Background,
+    /// A person, or an alert rule that may have to page one.
+    #[default]
+    Person,
+    /// Many queries do, and the rate of writes bounds it. It is never large.
+    Upkeep,
+}
+
+impl Class {
+    pub(crate) const ALL: [Self; 3] = [Self::Background, Self::Person, Self::Upkeep];
+}
+
 /// A node's queues for its cores.
 pub struct CpuScheduler {
     cores: usize,
@@ -71,6 +87,8 @@ pub struct CpuScheduler {
 pub struct Account {
     scheduler: Arc<CpuScheduler>,
     pub(crate) arrival: u64,
+    /// A [`Class`]. It only rises.
+    class: AtomicUsize,
     began: Instant,
     /// How old it was then.
     earlier_nanos: AtomicU64,
@@ -123,16 +141,21 @@ impl CpuScheduler {
         Meter::current().unwrap_or_else(|| self.governor.meter())
     }
 
-    /// For a query that has used nothing yet.
+    /// For a person's query that has used nothing yet.
     pub fn open_account(self: &Arc<Self>) -> Arc<Account> {
-        self.open_account_with(Arc::default())
+        self.open_account_as(Class::Person)
+    }
+
+    pub fn open_account_as(self: &Arc<Self>, class: Class) -> Arc<Account> {
+        self.open_account_with(class, Arc::default())
     }
 
     /// For one that has been waiting already.
-    pub fn open_account_with(self: &Arc<Self>, waits: Arc<Waits>) -> Arc<Account> {
+    pub fn open_account_with(self: &Arc<Self>, class: Class, waits: Arc<Waits>) -> Arc<Account> {
         Arc::new(Account {
             scheduler: self.clone(),
             arrival: self.arrivals.fetch_add(1, Relaxed),
+            class: AtomicUsize::new(class as usize),
             began: Instant::now(),
             earlier_nanos: AtomicU64::new(0),
             meter: self.meter(),
@@ -165,7 +188,9 @@ impl Account {
 
     /// From now on it gets only what everyday queries leave.
     pub fn make_large(&self) {
-        self.standing.is_large.store(true, Relaxed);
+        if self.class() != Class::Upkeep {
+            self.standing.is_large.store(true, Relaxed);
+        }
     }
 
     fn note_growth(&self) {
@@ -195,7 +220,11 @@ impl Account {
         self.standing.is_large.load(Relaxed)
     }
 
-    /// The more, the sooner its tasks run: its age, halved for each rank.
+    pub fn class(&self) -> Class {
+        Class::ALL[self.class.load(Relaxed)]
+    }
+
+    /// The more, the sooner its tasks run within their class: its age, halved for each rank.
     pub(crate) fn urgency(&self, now: Instant) -> u64 {
         let halvings = rank_of(self.size()).saturating_sub(EVERYDAY_RANK_MAX);
         let age = self.age_at(now) + AGE_AT_START;
@@ -211,8 +240,15 @@ impl Account {
         now - self.began + Duration::from_nanos(self.earlier_nanos.load(Relaxed))
     }
 
-    /// For a peer's query, which has this [`Self::age`] there. It need not wait for its turn twice.
-    pub fn inherit_age(&self, age: Duration) {
+    /// From now on it is at least as urgent as a query that waits for its work.
+    pub fn inherit(&self, waiter: &Self) {
+        self.raise_to(waiter.class(), waiter.age());
+    }
+
+    /// As [`Self::inherit`], for a waiter of this class and [`Self::age`], such as a peer's query.
+    pub fn raise_to(&self, class: Class, age: Duration) {
+        // Upkeep has no bound on its size, which no query may escape.
+        (self.class).fetch_max(class.min(Class::Person) as usize, Relaxed);
         let earlier = age.saturating_sub(self.began.elapsed());
         self.earlier_nanos
             .fetch_max(earlier.as_nanos() as u64, Relaxed);
@@ -220,7 +256,7 @@ impl Account {
 
     /// For a part of its work that is to be ranked as a new query.
     pub fn with_own_priority(&self) -> Arc<Self> {
-        self.scheduler.open_account_with(self.waits.clone())
+        (self.scheduler).open_account_with(self.class(), self.waits.clone())
     }
 
     fn back(&self) -> Option<&RunQueue> {
@@ -333,13 +369,17 @@ mod tests {
     use super::*;
 
     /// Queries are a name, a size and an age in milliseconds, the oldest first. Each has two tasks of two
-    /// steps, and all are ready together.
+    /// steps, and all are ready together. `d` is a dashboard's refresh, and `u` is upkeep.
     async fn check(queries: &[(char, u64, u64)], expected: &str) {
         let scheduler = CpuScheduler::new(1, Duration::MAX, None, Governor::unlimited());
         let (end, mut accounts) = (Instant::now() + Duration::from_mins(1), Vec::new());
         for &(name, size, age) in queries {
             advance(end - Duration::from_millis(age) - Instant::now()).await;
-            let account = scheduler.open_account();
+            let account = scheduler.open_account_as(match name {
+                'd' => Class::Background,
+                'u' => Class::Upkeep,
+                _ => Class::Person,
+            });
             account.rank_as(Duration::from_millis(size));
             accounts.extend([(name, account.clone()), (name, account)]);
         }
@@ -367,6 +407,23 @@ mod tests {
         check(&[('L', 32_000, 4000), ('s', 1000, 0)], "LLLLssss").await;
         check(&[('L', 32_000, 20_000), ('s', 1000, 1000)], "ssssLLLL").await;
         check(&[('L', 32_000, 40_000), ('s', 1000, 1000)], "LLLLssss").await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_higher_class_goes_first_whatever_the_sizes_and_ages() {
+        let queries = [('d', 1, 20_000), ('p', 1000, 10), ('u', 32_000, 0)];
+        check(&queries, "uuuuppppdddd").await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_worker_inherits_the_class_and_the_age_of_its_waiters_and_keeps_them() {
+        let scheduler = CpuScheduler::new(1, Duration::MAX, None, Governor::unlimited());
+        let (waiter, age) = (scheduler.open_account(), Duration::from_secs(3));
+        advance(age).await;
+        let [worker, later] = [Class::Background; 2].map(|it| scheduler.open_account_as(it));
+        worker.inherit(&waiter);
+        worker.inherit(&later);
+        assert_eq!((worker.class(), worker.age()), (Class::Person, age));
     }
 
     #[tokio::test]

@@ -74,7 +74,7 @@ pub use self::{
     batch_size::{bytes_of, slices, unshared},
     candidate::GroupRows,
     counters::Counters,
-    cpu_scheduler::{Account, CpuPermit, CpuScheduler},
+    cpu_scheduler::{Account, Class, CpuPermit, CpuScheduler},
     error::{QueryError, Result, SUM_OVERFLOW},
     evaluate::{evaluate_alone, passing},
     execution::{Coverage, Execution, Resources, Stats},

@@ -18,10 +18,13 @@ use stratum_store::{Wait, Waiting};
 use tokio::{runtime::Handle, sync::Semaphore, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::cpu_scheduler::{Account, TIME_SLICE};
+use crate::cpu_scheduler::{Account, Class, TIME_SLICE};
 
 /// Queries age at different rates while they wait, so their order is worked out again this often.
 const RANKING_PERIOD: Duration = Duration::from_millis(4);
+
+/// A class that waits earns this part of the time that higher ones run, and so gets a tenth.
+const CREDIT_PER_SECOND: f64 = 1.0 / 9.0;
 
 pub(crate) struct RunQueue {
     pub runtime: Handle,
@@ -41,9 +44,24 @@ struct Ready {
 
 struct Queries {
     by_arrival: BTreeMap<u64, Query>,
-    /// The urgency of each at `ranked`, and its arrival.
-    order: BinaryHeap<(u64, Reverse<u64>)>,
+    /// By [`Class`].
+    lines: [Line; Class::ALL.len()],
     ranked: Instant,
+}
+
+#[derive(Default)]
+struct Line {
+    /// The urgency of each query at `ranked`, and its arrival.
+    order: BinaryHeap<(u64, Reverse<u64>)>,
+    /// While this is positive, it goes before higher classes.
+    credit_seconds: f64,
+}
+
+/// The line from which a task was taken.
+#[derive(Clone, Copy)]
+struct Taken {
+    line: usize,
+    is_on_credit: bool,
 }
 
 struct Query {
@@ -55,11 +73,7 @@ struct Query {
 impl RunQueue {
     pub fn new(runtime: Handle, threads: usize, size: Size) -> Self {
         let ready = Ready {
-            queries: Mutex::new(Queries {
-                by_arrival: BTreeMap::new(),
-                order: BinaryHeap::new(),
-                ranked: Instant::now(),
-            }),
+            queries: Mutex::new(Queries::new()),
             tasks: Semaphore::new(0),
             size,
         };
@@ -85,11 +99,11 @@ impl RunQueue {
     /// How many tasks would go before one of `account`'s, counting up to `each_max` of each query.
     pub fn ahead_of(&self, account: &Account, each_max: usize) -> usize {
         let (now, queries) = (Instant::now(), self.ready.queries.lock());
-        let urgency = account.urgency(now);
+        let priority = |it: &Account| (it.class(), it.urgency(now));
         let ahead = queries
             .by_arrival
             .values()
-            .filter(|it| it.account.urgency(now) > urgency);
+            .filter(|it| priority(&it.account) > priority(account));
         ahead.map(|query| query.tasks.len().min(each_max)).sum()
     }
 }
@@ -102,7 +116,10 @@ impl Ready {
             let poll = || {
                 permit.forget();
                 let task = self.queries.lock().pop();
-                task.expect("each permit is for a task").run();
+                let ((task, taken), began) =
+                    (task.expect("each permit is for a task"), Instant::now());
+                task.run();
+                self.queries.lock().charge(taken, began.elapsed());
             };
             for_query(self.size, poll).await;
             if since.elapsed() >= TIME_SLICE {
@@ -114,9 +131,17 @@ impl Ready {
 }
 
 impl Queries {
+    fn new() -> Self {
+        Self {
+            by_arrival: BTreeMap::new(),
+            lines: Default::default(),
+            ranked: Instant::now(),
+        }
+    }
+
     fn push(&mut self, account: &Arc<Account>, task: Runnable) {
         let new = || {
-            self.order.push(place_of(account, self.ranked));
+            line_up(&mut self.lines, account, self.ranked);
             Query {
                 account: account.clone(),
                 tasks: VecDeque::new(),
@@ -127,26 +152,45 @@ impl Queries {
         query.tasks.push_back(task);
     }
 
-    /// The next task of the most urgent query.
-    fn pop(&mut self) -> Option<Runnable> {
+    /// The next task of the most urgent query, of the highest class unless a lower one has credit.
+    fn pop(&mut self) -> Option<(Runnable, Taken)> {
         if self.ranked.elapsed() >= RANKING_PERIOD {
             self.ranked = Instant::now();
-            let all = self.by_arrival.values();
-            self.order = all.map(|it| place_of(&it.account, self.ranked)).collect();
+            self.lines.iter_mut().for_each(|it| it.order.clear());
+            for query in self.by_arrival.values() {
+                line_up(&mut self.lines, &query.account, self.ranked);
+            }
         }
-        let &(_, Reverse(arrival)) = self.order.peek()?;
+        let highest = self.lines.iter().rposition(|it| !it.order.is_empty())?;
+        let has_credit = |it: &Line| !it.order.is_empty() && it.credit_seconds > 0.0;
+        let lower = self.lines[..highest].iter().rposition(has_credit);
+        let (line, is_on_credit) = (lower.unwrap_or(highest), lower.is_some());
+        let order = &mut self.lines[line].order;
+        let &(_, Reverse(arrival)) = order.peek()?;
         let query = self.by_arrival.get_mut(&arrival)?;
-        let task = query.tasks.pop_front();
+        let task = query.tasks.pop_front()?;
         if query.tasks.is_empty() {
-            self.order.pop();
+            order.pop();
             self.by_arrival.remove(&arrival);
         }
-        task
+        Some((task, Taken { line, is_on_credit }))
+    }
+
+    /// The task that was `taken` has run for this `time`.
+    fn charge(&mut self, taken: Taken, time: Duration) {
+        if taken.is_on_credit {
+            self.lines[taken.line].credit_seconds -= time.as_secs_f64();
+        }
+        let lower = self.lines[..taken.line].iter_mut();
+        for line in lower.filter(|it| !it.order.is_empty()) {
+            line.credit_seconds += time.as_secs_f64() * CREDIT_PER_SECOND;
+        }
     }
 }
 
-fn place_of(account: &Account, now: Instant) -> (u64, Reverse<u64>) {
-    (account.urgency(now), Reverse(account.arrival))
+fn line_up(lines: &mut [Line], account: &Account, now: Instant) {
+    let place = (account.urgency(now), Reverse(account.arrival));
+    lines[account.class() as usize].order.push(place);
 }
 
 #[cfg(test)]
@@ -158,6 +202,32 @@ mod tests {
 
     use super::*;
     use crate::CpuScheduler;
+
+    /// Each class always has a task ready, whose polls take so many microseconds, or none if that is 0.
+    /// Returns the percentage of the time that each got.
+    fn shares(micros: [u64; 3]) -> [u64; 3] {
+        let scheduler = CpuScheduler::new(1, Duration::MAX, None, Governor::unlimited());
+        let accounts = Class::ALL.map(|it| scheduler.open_account_as(it));
+        let (mut queries, mut got) = (Queries::new(), [0; 3]);
+        let task = || async_task::spawn(async {}, drop).0;
+        for line in (0..3).filter(|&it| micros[it] > 0) {
+            queries.push(&accounts[line], task());
+        }
+        while got.iter().sum::<u64>() < 10_000_000 {
+            let (_, taken) = queries.pop().unwrap();
+            queries.push(&accounts[taken.line], task());
+            queries.charge(taken, Duration::from_micros(micros[taken.line]));
+            got[taken.line] += micros[taken.line];
+        }
+        got.map(|it| (it + 50_000) / 100_000)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lower_class_gets_a_tenth_of_the_time_however_long_its_polls_are() {
+        assert_eq!(shares([5000, 100, 0]), [10, 90, 0]);
+        assert_eq!(shares([100, 5000, 0]), [10, 90, 0]);
+        assert_eq!(shares([500, 500, 5000]), [10, 9, 81]);
+    }
 
     /// The cores belong to the whole process, so it runs in one of its own.
     #[tokio::test(start_paused = true)]

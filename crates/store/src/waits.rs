@@ -36,6 +36,10 @@ waits! {
     Peers "peers",
     /// A read is another query's, or has yet to get a thread.
     Transfer "transfer",
+    /// The window has yet to build a block that it needs.
+    Window "window",
+    /// Another query is working out the same thing.
+    Shared "shared",
     /// Its statement is with a worker process, or waits for one.
     Sql "sql",
     /// It waits for a place on the node.
@@ -44,7 +48,7 @@ waits! {
     Snapshot "snapshot",
     /// It is done, but the read of the lease that confirms its snapshot is not.
     Lease "lease",
-    /// Anything else, such as work that it shares with another query.
+    /// Anything else.
     Other "other",
 }
 

@@ -36,6 +36,8 @@ use crate::{
     outcome::status_of,
 };
 
+const PRIORITY: &str = "stratum-priority";
+
 /// Marks a request that may only read and write, unless it has a key.
 #[derive(Clone)]
 pub struct AdminNeedsKey;
@@ -71,6 +73,7 @@ pub async fn check(
             .await
             .map(|it| Principal {
                 person: person_of(&head, it.subject.as_ref()),
+                is_background: is_background(&head.headers),
                 ..it
             }),
     };
@@ -118,6 +121,11 @@ pub async fn check(
         return (policy.refuse)(doubt, &headers);
     }
     response
+}
+
+/// Any other value is a person's, so that a later release can add some.
+fn is_background(headers: &HeaderMap) -> bool {
+    (headers.get(PRIORITY)).is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"background"))
 }
 
 /// What a write gets in place of a 401 or a 403, if another node might take it.

@@ -26,6 +26,8 @@ pub struct Principal {
     /// Queries are admitted, and memory is shared, fairly among a tenant's people. A client can choose
     /// this, so it decides nothing else.
     pub person: Arc<str>,
+    /// The request says that nobody is waiting to read its answer.
+    pub is_background: bool,
     pub quota: Quota,
 }
 

@@ -12,7 +12,7 @@ use futures::{
 };
 use stratum_catalog::Snapshot;
 use stratum_model::Tenant;
-use stratum_scan::{Execution, Owner, QueryError, Result, Stats};
+use stratum_scan::{Class, Execution, Owner, QueryError, Result, Stats};
 use stratum_store::Wait;
 use stratum_telemetry::span;
 use tokio::{
@@ -126,6 +126,7 @@ impl Engine {
             )
         };
         let class = match terms.kind {
+            _ if self.1.class == Class::Background => "background",
             "sql" | "sql_stream" => "sql",
             "trace" => "trace",
             _ => "search",
@@ -280,7 +281,10 @@ impl Admitted<'_> {
         let _running = waits.time(Wait::Admission, place).await;
         metrics::histogram!("stratum_query_wait_seconds", "kind" => self.terms.kind)
             .record(started.elapsed());
-        let account = inner.resources.scheduler.open_account_with(waits.clone());
+        let account = inner
+            .resources
+            .scheduler
+            .open_account_with(asker.class, waits.clone());
         // On full cores a query waits longest for its first turn, since it is then the youngest.
         account.run(async { Ok(()) }).await.ok();
         let is_free = options.snapshot.is_none() && !self.terms.sees_hidden_rows;

@@ -65,6 +65,7 @@ impl Home {
         let _place = self.places.try_acquire().ok()?;
 
         self.interest.note(&task.tenant);
+        query.charge_to(results.resources.scheduler.open_account_as(task.class()));
         task.pass_priority_to(&query.account);
         if catalog.is_on_backup() {
             query.account.unpin_reads();

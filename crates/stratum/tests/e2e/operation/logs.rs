@@ -122,7 +122,9 @@ async fn slow_queries_are_logged_even_if_their_clients_give_up() {
     );
     assert!(!bed.log(1).contains("slow query"));
     let search = bed.client(0).post("/api/v1/search");
+    assert!(!has_line(&["background"]));
     search
+        .header("Stratum-Priority", "background")
         .json(&serde_json::json!({ "query": "\"card 4111\"" }))
         .send()
         .await
@@ -131,7 +133,8 @@ async fn slow_queries_are_logged_even_if_their_clients_give_up() {
         .sql("SELECT CAST('card 4111' AS INT)")
         .await
         .unwrap_err();
-    assert!(has_line(&["slow query", "search"]) && has_line(&["slow query", "invalid"]));
+    assert!(has_line(&["slow query", "search", "background=true"]));
+    assert!(has_line(&["slow query", "invalid"]));
     assert!(!bed.log(0).contains("card 4111"), "{}", bed.log(0));
 
     let endless = "SELECT max(a.body || b.body || c.body) FROM logs a, logs b, logs c";
