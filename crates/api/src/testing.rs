@@ -86,6 +86,7 @@ pub fn governed_node(
         large_queries: None,
         standing_bytes: stratum_query::STANDING_BYTES,
         large_query_cpu: stratum_query::LARGE_QUERY_CPU,
+        scan_allowance: stratum_query::SCAN_ALLOWANCE,
         cache_bytes: 0,
         window_bytes: 0,
         window_above_rows: 0,

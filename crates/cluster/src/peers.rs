@@ -187,6 +187,7 @@ impl QueryPeers {
         let reply = reply?;
         query.reads.add(reply.requests, reply.bytes_read);
         if let Some(spent) = &reply.spent {
+            query.account.charge_for_peer(spent.cpu);
             query.on_peers.lock().add(spent);
         }
         Ok(reply)

@@ -135,7 +135,7 @@ impl RemoteTasks {
             query_bytes,
             query_cpu: _,
             query_age: _,
-            is_large: _,
+            allowance: _,
             is_background: _,
             snapshot: _,
             runtime_filter: _,

@@ -36,7 +36,8 @@ pub struct Task {
     pub query_cpu: Duration,
     /// The more that is, the higher its priority.
     pub query_age: Duration,
-    pub is_large: bool,
+    /// How much more CPU time it may spend before it is large.
+    pub allowance: Duration,
     pub is_background: bool,
     pub runtime_filter: Option<RuntimeFilter>,
     pub time_left: Duration,
@@ -53,7 +54,7 @@ pub struct Task {
     pub snapshot: Option<PeerSnapshot>,
 }
 // Number 21 is retired.
-message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_left, 6 splits, 7 query_cpu, 20 query_age, 71 is_large, 72 is_background, 8 window_files, 30 segments, 40 openings, 41 whole_spans, 70 snapshot });
+message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_left, 6 splits, 7 query_cpu, 20 query_age, 71 allowance, 72 is_background, 8 window_files, 30 segments, 40 openings, 41 whole_spans, 70 snapshot });
 
 /// See [`stratum_catalog::Catalog::snapshot_of_peer`].
 #[derive(Clone, Copy)]
@@ -73,7 +74,7 @@ impl Task {
             query_bytes: 0,
             query_cpu: query.account.size(),
             query_age: query.account.age(),
-            is_large: query.account.is_large(),
+            allowance: query.account.allowance(),
             is_background: query.account.class() == Class::Background,
             runtime_filter: None,
             time_left: query.deadline - Instant::now(),
@@ -97,9 +98,7 @@ impl Task {
     pub fn pass_priority_to(&self, account: &Account) {
         account.rank_as(self.query_cpu);
         account.raise_to(self.class(), self.query_age);
-        if self.is_large {
-            account.make_large();
-        }
+        account.allow_only(self.allowance);
     }
 }
 

@@ -1,63 +1,27 @@
-//! Whether reading a request's rows is everyday work, or a *scan*, which gets only what everyday work leaves.
+//! Whether reading a request's rows is everyday work, or a *scan*, which soon gets only what everyday work leaves.
 //!
 //! That follows from what is asked, and not from what it has cost so far. A page that needs many rounds stays
-//! in front, and a search of all logs for a regular expression never gets there.
+//! in front, and a search for a regular expression does only if it has little to read.
 
-use stratum_format::{Column, Fixed, KeyClass};
-use stratum_model::{MINUTE, Nanos, Threshold, TimeRange};
+use stratum_format::{Column, Fixed};
+use stratum_model::{MINUTE, Nanos};
 use stratum_summary::Phrase;
 
 use crate::{Condition, Pattern, Predicate, ScanRequest, Share};
 
-/// Even their narrowest column takes a core about a second.
-const MANY_ROWS: Threshold<u64> = Threshold::new(50_000_000);
 /// The newest rows are mostly in memory. Where they are not, everyday queries must read them.
 const SHORT_RANGE: Nanos = 2 * MINUTE;
 
-/// Where the reading of some rows belongs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Lane {
-    /// Counts or the index lead to them, or they are only what counts have yet to take in.
-    #[default]
-    Everyday,
-    /// Nothing leads to them, but only footers can tell how many they are.
-    ScanIfMany,
-    /// Nothing leads to them, and they are many.
-    Scan,
-}
-
-impl Lane {
-    /// Of a request's `share` of rows, which must meet the `condition`. `summarized_rows` guesses how many
-    /// rows of all services have summaries in a range.
-    pub fn of(
-        request: &ScanRequest,
-        condition: &Condition,
-        share: Share,
-        summarized_rows: impl FnOnce(TimeRange) -> u64,
-    ) -> Self {
-        let is_page = request.first_by_time().is_some() || request.slowest().is_some();
-        let is_led_to = match share {
-            Share::All | Share::Instead(..) if is_page => !seeks_uncounted_text(&request.predicate),
-            Share::All | Share::Instead(..) => false,
-            _ => true,
-        };
-        if is_led_to || condition.names_ids() {
-            return Self::Everyday;
-        }
-        let labels = [Fixed::Service, Fixed::severity(request.signal)].map(Column::Fixed);
-        let is_for_footers = |test: &Predicate| test.columns().any(|it| labels.contains(&it));
-        let may_be_few = is_page
-            || condition.needs_key(|key| key.class() != KeyClass::Word)
-            || request.predicate.conjuncts().iter().any(is_for_footers);
-        let times = request.times.intersection(condition.times());
-        if !may_be_few && summarized_rows(times) >= MANY_ROWS.get() {
-            Self::Scan
-        } else if times.max.saturating_sub(times.min) > SHORT_RANGE {
-            Self::ScanIfMany
-        } else {
-            Self::Everyday
-        }
-    }
+/// Whether nothing leads to a request's `share` of rows, which must meet the `condition`: neither counts nor
+/// the index, and they are not just what counts have yet to take in.
+pub fn is_scan(request: &ScanRequest, condition: &Condition, share: Share) -> bool {
+    let is_page = request.first_by_time().is_some() || request.slowest().is_some();
+    let is_led_to = match share {
+        Share::All | Share::Instead(..) => is_page && !seeks_uncounted_text(&request.predicate),
+        _ => true,
+    };
+    let times = request.times.intersection(condition.times());
+    !is_led_to && !condition.names_ids() && times.max.saturating_sub(times.min) > SHORT_RANGE
 }
 
 /// Whether it searches bodies for something of which summaries have no counts.
@@ -74,13 +38,12 @@ fn seeks_uncounted_text(predicate: &Predicate) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use stratum_model::{DAY, SECOND, Signal};
+    use stratum_model::{DAY, SECOND, Signal, TimeRange};
 
-    use super::{Lane::*, *};
+    use super::*;
     use crate::{Counter, Measure, Output, SortKey};
 
-    /// The store takes a million rows a second.
-    fn lane(output: Output, tests: &[&Predicate], length: Nanos, share: Share) -> Lane {
+    fn lane(output: Output, tests: &[&Predicate], length: Nanos, share: Share) -> bool {
         let predicate = Predicate::all(tests.iter().map(|&it| it.clone()));
         let request = ScanRequest::new(
             Signal::Logs,
@@ -90,8 +53,7 @@ mod tests {
         )
         .ordered_by([SortKey::descending(0)])
         .limited_to(100);
-        let rows = |times: TimeRange| (times.max - times.min) as u64 / 1000;
-        Lane::of(&request, &Condition::of(&request.predicate), share, rows)
+        is_scan(&request, &Condition::of(&request.predicate), share)
     }
 
     #[test]
@@ -118,13 +80,13 @@ mod tests {
         let (in_cart, in_trace) = ([regex, cart], [regex, trace]);
         let (regex, word, number) = ([regex], [word], [number]);
 
-        assert_eq!(count(&regex, DAY, Share::All), Scan);
-        assert_eq!(count(&regex, 10 * SECOND, Share::All), Everyday);
-        assert_eq!(count(&in_cart, DAY, Share::All), ScanIfMany);
-        assert_eq!(count(&in_trace, DAY, Share::All), Everyday);
-        assert_eq!(count(&word, DAY, besides), Everyday);
-        assert_eq!(count(&number, DAY, instead), Scan);
-        assert_eq!(page(&word), Everyday);
-        assert_eq!([page(&regex), page(&number)], [ScanIfMany; 2]);
+        assert!(count(&regex, DAY, Share::All));
+        assert!(!count(&regex, 10 * SECOND, Share::All));
+        assert!(count(&in_cart, DAY, Share::All));
+        assert!(!count(&in_trace, DAY, Share::All));
+        assert!(!count(&word, DAY, besides));
+        assert!(count(&number, DAY, instead));
+        assert!(!page(&word));
+        assert!(page(&regex) && page(&number));
     }
 }

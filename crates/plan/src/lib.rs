@@ -13,7 +13,7 @@
 //!
 //! - [`Sources`]: which part of the answer comes from rollups or summaries, and which from rows.
 //! - [`Condition`]: what a matching row must have, by which indexes and footers rule rows out.
-//! - [`Lane`]: whether reading its rows is a scan, which gives way to everyday queries.
+//! - [`is_scan`]: whether reading its rows is a scan, which gives way to everyday queries.
 //! - [`standing`]: whether an earlier result of it may be topped up.
 
 mod condition;
@@ -35,7 +35,7 @@ mod wire;
 
 pub use condition::{Condition, Fact};
 pub use estimate::SELECTIVITY_DEFAULT;
-pub use lane::Lane;
+pub use lane::is_scan;
 pub use members::{MemberTest, Members};
 pub use postings::Postings;
 pub use predicate::{Comparison, Literal, Pattern, Predicate, like, looks_like_id};

@@ -25,7 +25,7 @@ use tokio::{runtime::Handle, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::answering::Answering;
-pub use self::config::{Budgets, Config, LARGE_QUERY_CPU, STANDING_BYTES};
+pub use self::config::{Budgets, Config, LARGE_QUERY_CPU, SCAN_ALLOWANCE, STANDING_BYTES};
 use crate::{
     interest::Interest,
     newest, prefetch,
@@ -260,6 +260,7 @@ impl NodeEngine {
                 config.large_queries,
                 config.governor,
             ),
+            scan_allowance: config.scan_allowance,
             cores: config.cores,
         };
         let resources = Arc::new(resources);

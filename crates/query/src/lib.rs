@@ -20,8 +20,8 @@ mod visible;
 
 pub use engine::purge::{Matches, SampledRow};
 pub use engine::{
-    Answer, Budgets, Config, Engine, LARGE_QUERY_CPU, NodeEngine, QueryOptions, STANDING_BYTES,
-    SqlRequest, TIMEOUT_DEFAULT,
+    Answer, Budgets, Config, Engine, LARGE_QUERY_CPU, NodeEngine, QueryOptions, SCAN_ALLOWANCE,
+    STANDING_BYTES, SqlRequest, TIMEOUT_DEFAULT,
 };
 pub use progress::{Progress, Watch};
 pub use session::{SCAN_ADVICE, Scanner, Table};

@@ -1,8 +1,9 @@
 //! Who gets the processor: everyday queries before scans, and among each the one that has used least, unless
 //! another has waited longer for its size.
 //!
-//! 1. A query is *large* once it is known to be a scan ([`stratum_plan::Lane`]), or has used as much CPU time
-//!    as one. Its tasks then run in *the back*: on threads of their own, since not all work yields.
+//! 1. A query is *large* once it has spent its *allowance* of CPU time, on all nodes together. Its tasks then
+//!    run in *the back*: on threads of their own, since not all work yields. A query that begins to scan
+//!    ([`stratum_plan::is_scan`]) keeps only a small allowance.
 //! 2. A query's *size* is the CPU time that it has used. Its *rank* is the number of times that has doubled.
 //! 3. Whenever a thread is free, it polls a task of the highest [`Class`], then of the lowest rank, and then
 //!    of the oldest query: finishing one by one beats all finishing last (`run_queue`). A query gains a rank
@@ -95,6 +96,9 @@ pub struct Account {
     /// That of its request.
     meter: Meter,
     used_nanos: AtomicU64,
+    on_peers_nanos: AtomicU64,
+    /// It is large once it has spent this much.
+    allowance_nanos: AtomicU64,
     /// It is ranked as if it had used this much, until it has.
     least_nanos: AtomicU64,
     standing: Arc<Standing>,
@@ -111,7 +115,7 @@ pub struct CpuPermit {
 }
 
 impl CpuScheduler {
-    /// Queries run on the current runtime. One whose size is `large` goes on in the `back`, if there is one.
+    /// Queries run on the current runtime. One that has spent `large` goes on in the `back`, if there is one.
     pub fn new(
         cores: usize,
         large: Duration,
@@ -160,6 +164,8 @@ impl CpuScheduler {
             earlier_nanos: AtomicU64::new(0),
             meter: self.meter(),
             used_nanos: AtomicU64::new(0),
+            on_peers_nanos: AtomicU64::new(0),
+            allowance_nanos: AtomicU64::new(nanos(self.large)),
             least_nanos: AtomicU64::new(0),
             standing: Arc::default(),
             waits,
@@ -182,20 +188,33 @@ impl Account {
 
     /// For work that is a part of something which has this [`Self::size`], such as a peer's query.
     pub fn rank_as(&self, size: Duration) {
-        self.least_nanos.fetch_max(size.as_nanos() as u64, Relaxed);
+        self.least_nanos.fetch_max(nanos(size), Relaxed);
+    }
+
+    fn spent(&self) -> Duration {
+        (self.used()).saturating_add(Duration::from_nanos(self.on_peers_nanos.load(Relaxed)))
+    }
+
+    /// How much more CPU time it may spend before it is large.
+    pub fn allowance(&self) -> Duration {
+        Duration::from_nanos(self.allowance_nanos.load(Relaxed)).saturating_sub(self.spent())
+    }
+
+    /// Lowers its [`Self::allowance`], unless that is less already.
+    pub fn allow_only(&self, more: Duration) {
+        (self.allowance_nanos).fetch_min(nanos(self.spent().saturating_add(more)), Relaxed);
         self.note_growth();
     }
 
-    /// From now on it gets only what everyday queries leave.
-    pub fn make_large(&self) {
-        if self.class() != Class::Upkeep {
-            self.standing.is_large.store(true, Relaxed);
-        }
+    /// Another node has used this much `cpu` time for it.
+    pub fn charge_for_peer(&self, cpu: Duration) {
+        self.on_peers_nanos.fetch_add(nanos(cpu), Relaxed);
+        self.note_growth();
     }
 
     fn note_growth(&self) {
-        if self.size() >= self.scheduler.large {
-            self.make_large();
+        if self.allowance().is_zero() && self.class() != Class::Upkeep {
+            self.standing.is_large.store(true, Relaxed);
         }
     }
 
@@ -325,6 +344,10 @@ impl Account {
     }
 }
 
+fn nanos(time: Duration) -> u64 {
+    time.as_nanos().try_into().unwrap_or(u64::MAX)
+}
+
 fn rank_of(size: Duration) -> u32 {
     let doublings = (size.as_micros() / FIRST_RANK.as_micros()).checked_ilog2();
     doublings.map_or(0, |doublings| 1 + doublings)
@@ -424,6 +447,25 @@ mod tests {
         worker.inherit(&waiter);
         worker.inherit(&later);
         assert_eq!((worker.class(), worker.age()), (Class::Person, age));
+    }
+
+    #[tokio::test]
+    async fn an_allowance_only_shrinks_and_is_spent_on_peers_too() {
+        let millis = Duration::from_millis;
+        let scheduler = CpuScheduler::new(1, millis(2500), None, Governor::unlimited());
+        let [query, upkeep] =
+            [Class::Person, Class::Upkeep].map(|it| scheduler.open_account_as(it));
+        query.charge_for_peer(millis(1000));
+        assert_eq!(query.allowance(), millis(1500));
+        query.allow_only(millis(100));
+        query.charge_for_peer(millis(60));
+        query.allow_only(millis(100));
+        assert_eq!((query.allowance(), query.is_large()), (millis(40), false));
+        for account in [&query, &upkeep] {
+            account.allow_only(millis(40));
+            account.charge_for_peer(millis(40));
+        }
+        assert!(query.is_large() && !upkeep.is_large());
     }
 
     #[tokio::test]

@@ -57,7 +57,10 @@ impl Scan {
     pub(crate) fn run<O: Reducer>(&self, output: Arc<O>) -> BoxStream<'static, Result<O::Item>> {
         let scan = self.clone();
         produce(&self.query, |results| async move {
-            let scan = scan.runtime_filtered().await?.in_its_lane();
+            let scan = scan.runtime_filtered().await?;
+            if stratum_plan::is_scan(&scan.request, &scan.filter.condition, scan.share) {
+                scan.query.note_scan();
+            }
             let top_k = scan.top.map(|top| Arc::new(TopK::new(top)));
             let mut morsels = Morsels::new(&scan, top_k.clone(), output, results);
             scan.log_start();

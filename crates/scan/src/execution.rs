@@ -16,7 +16,7 @@ use datafusion::execution::{
 };
 use parking_lot::Mutex;
 use stratum_catalog::Snapshot;
-use stratum_model::{Kind, ObjectName, Signal, Tenant, Threshold, TimeRange};
+use stratum_model::{Kind, ObjectName, Signal, Tenant, TimeRange};
 use stratum_plan::RegexBudget;
 use stratum_store::{Reads, Spent, Store};
 use tokio::time::{Instant, sleep_until};
@@ -33,8 +33,6 @@ use crate::{
 
 /// A recursive query may have any number of scans.
 const COUNTED_SCANS_MAX: usize = 64;
-/// Of `Morsel::weight`. It takes about 0.6 s of CPU time.
-const SCAN_WEIGHT_MIN: Threshold<u64> = Threshold::new(100_000_000);
 
 /// What all of a node's queries share.
 pub struct Resources {
@@ -52,6 +50,8 @@ pub struct Resources {
     pub repairs: Repairs,
     pub cluster: Arc<dyn Cluster>,
     pub scheduler: Arc<CpuScheduler>,
+    /// The CPU time that a query may still spend among everyday ones once it has begun to scan.
+    pub scan_allowance: Duration,
     pub cores: usize,
 }
 
@@ -108,7 +108,6 @@ pub struct Execution {
     pub(crate) operators: Arc<TaskContext>,
     pub(crate) pin: Arc<Pin>,
     has_head_start: Arc<AtomicBool>,
-    scanned_weight: Arc<AtomicU64>,
     needs_every_row: Arc<AtomicBool>,
     rows_searched: Arc<AtomicU64>,
     rows_left: Arc<AtomicU64>,
@@ -146,7 +145,6 @@ impl Execution {
             interrupt: Interrupt::at(deadline),
             account,
             has_head_start: Arc::new(true.into()),
-            scanned_weight: Arc::default(),
             needs_every_row: Arc::default(),
             rows_searched,
             rows_left,
@@ -227,11 +225,9 @@ impl Execution {
         self.account.cpu_permit().await
     }
 
-    /// It is going to read this much more that neither counts nor the index have led to.
-    pub(crate) fn note_scanned_weight(&self, weight: u64) {
-        if self.scanned_weight.fetch_add(weight, Relaxed) + weight >= SCAN_WEIGHT_MIN.get() {
-            self.account.make_large();
-        }
+    /// It is going to read what neither counts nor the index have led to, and is soon large if that is much.
+    pub fn note_scan(&self) {
+        self.account.allow_only(self.resources.scan_allowance);
     }
 
     /// True once, for its first morsel.

@@ -15,7 +15,6 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use stratum_format::{Column, Fixed, Footer, GroupReader};
 use stratum_model::Extent;
-use stratum_plan::Lane;
 use stratum_store::Reads;
 use tokio::sync::mpsc;
 
@@ -134,9 +133,6 @@ impl Morsel {
             return;
         }
         let (query, weight) = (&self.scan.query, self.weight());
-        if self.scan.lane != Lane::Everyday {
-            query.note_scanned_weight(weight as u64);
-        }
         query.reads.expect_more(weight as u64);
         if query.take_head_start() {
             self.account = query.account.with_own_priority();

@@ -7,8 +7,8 @@ use futures::{
     StreamExt,
     stream::{self, BoxStream},
 };
-use stratum_model::{Entry, Kind, StoredSpan, TimeRange, TimeRanges};
-use stratum_plan::{Lane, Output, ScanRequest, Share, Sources, summaries::Located};
+use stratum_model::{Entry, Kind, StoredSpan, TimeRange};
+use stratum_plan::{Output, ScanRequest, Share, Sources, summaries::Located};
 
 use crate::{
     Compiler, Counters, Execution, Result,
@@ -30,8 +30,6 @@ pub struct Scan {
     pub(crate) batcher: Arc<Batcher>,
     pub(crate) top: Option<Top>,
     pub(crate) share: Share,
-    /// Of the rows that it is reading. A task of a peer has the lane of its query there.
-    pub(crate) lane: Lane,
     /// Where summaries have found the rows that are wanted.
     pub(crate) located: Option<Arc<Located>>,
     /// If it yields match lists: the only files that it reads, by the random parts of their names.
@@ -70,7 +68,6 @@ impl Scan {
             batcher,
             top,
             share: Share::All,
-            lane: Lane::Everyday,
             located: None,
             listed_files: None,
             trusts_counts: true,
@@ -173,22 +170,6 @@ impl Scan {
             ..self.clone()
         }
         .run(self.batcher.clone())
-    }
-
-    /// Before it reads its share of rows. If that is a scan, its whole query is one from now on.
-    pub(crate) fn in_its_lane(self) -> Self {
-        let (query, request) = (&self.query, &self.request);
-        let summarized_rows = |times| {
-            let partitions = (query.snapshot).partitions(&query.tenant, request.signal, times);
-            let each = (partitions.filter(|it| it.summarized))
-                .map(|it| it.rows as f64 * TimeRanges::from(it.times).share_in(times));
-            each.sum::<f64>() as u64
-        };
-        let lane = Lane::of(request, &self.filter.condition, self.share, summarized_rows);
-        if lane == Lane::Scan {
-            query.account.make_large();
-        }
-        Self { lane, ..self }
     }
 
     /// The entries of one kind that overlap the filter's times.

@@ -157,9 +157,9 @@ mod tests {
         let new = async { CpuScheduler::new(2, large, back, Governor::unlimited()) };
         let scheduler = runtimes.queries.block_on(new);
         let are_rationed = || async {
-            let [small_one, large_one] = [Duration::ZERO, large].map(async |size| {
+            let [small_one, large_one] = [large, Duration::ZERO].map(async |allowance| {
                 let account = scheduler.open_account();
-                account.rank_as(size);
+                account.allow_only(allowance);
                 account.run(async { Ok(stratum_cpu::is_rationed()) }).await
             });
             [small_one.await.unwrap(), large_one.await.unwrap()]

@@ -507,6 +507,7 @@ impl Server {
             cores: self.cores,
             large_queries: self.background.large_queries.clone(),
             large_query_cpu: stratum_query::LARGE_QUERY_CPU,
+            scan_allowance: stratum_query::SCAN_ALLOWANCE,
             cache_bytes: results as usize,
             standing_bytes: stratum_query::STANDING_BYTES,
             window_bytes: if results > 0 {

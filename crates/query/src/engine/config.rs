@@ -5,8 +5,11 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use stratum_memory::Governor;
 use tokio::runtime::Handle;
 
-/// A query that has used this much is a scan, whatever its plan said.
+/// A query that has used this much, on all nodes together, is a scan, whatever its plan said.
 pub const LARGE_QUERY_CPU: Duration = Duration::from_millis(2500);
+
+/// A scan that needs no more stays among everyday queries. Each of its first tasks on peers may use as much.
+pub const SCAN_ALLOWANCE: Duration = Duration::from_millis(100);
 
 /// A thousand wide rows, or a month of counts by service, fit several times.
 pub const STANDING_BYTES: usize = 8 << 20;
@@ -47,6 +50,8 @@ pub struct Config {
     pub large_queries: Option<Handle>,
     /// A query that has used this much CPU time is large. [`LARGE_QUERY_CPU`] suits a node.
     pub large_query_cpu: Duration,
+    /// So is one that has used this much since it began to scan. [`SCAN_ALLOWANCE`] suits a node.
+    pub scan_allowance: Duration,
     /// For partial results, beside `memory`. 0 turns their cache off.
     pub cache_bytes: usize,
     /// The most partial results of one request that are held, to be kept in that cache and topped up.

@@ -92,6 +92,7 @@ pub fn config() -> Config {
         cores: 4,
         large_queries: None,
         large_query_cpu: Duration::from_secs(1),
+        scan_allowance: Duration::from_secs(1),
         cache_bytes: 64 << 20,
         // Tests ask again to see what a merge or a fault has done to a scan.
         standing_bytes: 0,

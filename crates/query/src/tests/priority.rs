@@ -3,11 +3,15 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
+use stratum_catalog::Snapshot;
+use stratum_cluster::wire::Task;
 use stratum_model::{Kind, Signal, Tenant};
+use stratum_scan::{Account, Class, Execution};
 use stratum_store::{
     Store,
     faulty::{Fault, FaultyStore},
 };
+use stratum_wire::{decode, encode};
 use tokio::{
     runtime::Builder,
     time::{Instant, sleep, sleep_until},
@@ -104,18 +108,53 @@ async fn a_scan_goes_to_the_back_by_its_plan_however_little_it_has_used() {
     let config = Config {
         large_queries: Some(stopped.handle().clone()),
         large_query_cpu: Duration::MAX,
+        scan_allowance: Duration::ZERO,
         cache_bytes: 0,
         ..config()
     };
     fixture.fan_out_with([], config);
-    for (scans, is_large) in [(1, false), (100, true)] {
-        let each = vec!["SELECT max(trace_id), max(span_id), max(body) FROM logs"; scans];
+    for (sql, is_large) in [
+        (
+            "SELECT body FROM logs WHERE has_token(body, 'card') ORDER BY time DESC LIMIT 9",
+            false,
+        ),
+        (
+            "SELECT max(span_id) FROM logs WHERE service = 'ledger' AND body ~ 'c.*d'",
+            true,
+        ),
+        (
+            "SELECT trace_id, max(span_id) FROM logs WHERE level = 'ERROR' GROUP BY 1",
+            true,
+        ),
+    ] {
         let request = SqlRequest {
             timeout: Duration::from_secs(5),
-            ..Fixture::request(&each.join(" UNION ALL "))
+            ..Fixture::request(sql)
         };
         let answer = fixture.engine.sql(&Tenant::default(), request).await;
-        assert_eq!(answer.err(), is_large.then_some(QueryError::Deadline));
+        assert_eq!(
+            answer.err(),
+            is_large.then_some(QueryError::Deadline),
+            "{sql}"
+        );
     }
     stopped.shutdown_background();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_task_has_the_class_and_the_allowance_of_its_query_on_a_peer() {
+    let fixture = Fixture::new(1).await;
+    let resources = fixture.engine.resources();
+    let deadline = Instant::now() + Duration::from_mins(1);
+    for (class, allowance) in [(Class::Background, 0), (Class::Person, 70)] {
+        let (tenant, snapshot) = (Tenant::default(), Snapshot::empty());
+        let mut query = Execution::new(resources.clone(), tenant, snapshot, deadline, None);
+        query.charge_to(resources.scheduler.open_account_as(class));
+        query.account.allow_only(Duration::from_millis(allowance));
+        let task: Task = decode(&encode(&Task::empty(&query, "".into()))).unwrap();
+        let there = resources.scheduler.open_account_as(Class::Background);
+        task.pass_priority_to(&there);
+        let standing = |it: &Account| (it.class(), it.allowance(), it.is_large());
+        assert_eq!(standing(&there), standing(&query.account));
+    }
 }

@@ -34,8 +34,6 @@ const BYTES_PER_SHAPE: usize = 192;
 
 /// A tile that asks so many has work for every core by itself.
 const WIDE_SERVICES_MIN: Threshold = Threshold::new(128);
-/// To put several conditions to the segments in so many objects is a scan, of templates in place of rows.
-const SCAN_PARTS_MIN: Threshold = Threshold::new(256);
 
 /// Rows that the query cannot tell apart. One of them stands for all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -154,11 +152,14 @@ fn segment_names(tile: Tile, wanted: &Pending) -> Vec<(SegmentName, Periods)> {
     names
 }
 
+fn is_wide(wanted: &Pending) -> bool {
+    wanted.by_service.len() >= WIDE_SERVICES_MIN.get()
+}
+
 impl SummaryScan {
     /// Asks the segments of the undecided services, or those of all services if all are undecided.
     pub(super) async fn ask_shapes(self: &Arc<Self>, tile: Tile, wanted: &Pending) -> Result<Step> {
-        let is_wide = wanted.by_service.len() >= WIDE_SERVICES_MIN.get();
-        let _turn = OptionFuture::from(is_wide.then(|| self.wide_tiles.acquire())).await;
+        let _turn = OptionFuture::from(is_wide(wanted).then(|| self.wide_tiles.acquire())).await;
         let names = segment_names(tile, wanted);
         let parts = self.parts(tile, names.iter().map(|it| it.0.position()));
         let count = self.count_shapes(tile, wanted, &parts);
@@ -172,8 +173,9 @@ impl SummaryScan {
         parts: &[Arc<Entry>],
     ) -> Result<Step> {
         let is_everyday = self.plan.has_one_condition() || self.plan.reads_only_durations();
-        if !is_everyday && parts.len() >= SCAN_PARTS_MIN.get() {
-            self.scan.query.account.make_large();
+        // To put several conditions to many services' segments is a scan, of templates in place of rows.
+        if !is_everyday && (is_wide(wanted) || !wanted.everywhere.is_empty()) {
+            self.scan.query.note_scan();
         }
         let objects = self.open_objects(parts).await?;
         // An earlier step may have settled other services here, from parts whose gaps are narrower.
