@@ -44,11 +44,11 @@ use crate::{
 /// Queries below this size have rank 0.
 const FIRST_RANK: Duration = Duration::from_millis(32);
 /// Added to every query's age, so this is when it first gains a rank. One that needs a second of CPU
-/// passes the smallest newcomers after 0.7 s, and a scan of 30 s after 25. See journal/query-waits.md.
+/// passes the smallest newcomers after 0.1 s, and a scan of 30 s after 6. See journal/query-waits.md.
 const AGE_AT_START: Duration = Duration::from_millis(100);
-/// Ranks up to this one, or 128 ms, go by age alone. In a burst of panels, the dearer everyday queries
-/// would otherwise wait for all the cheaper ones.
-const EVERYDAY_RANK_MAX: u32 = 2;
+/// Ranks up to this one, or 512 ms, go by age alone. The dearer everyday queries, such as searches for
+/// traces, would otherwise wait for all the cheaper ones.
+const EVERYDAY_RANK_MAX: u32 = 4;
 /// It is spent on other threads, where it cannot be measured.
 const CPU_PER_GET: Duration = Duration::from_micros(150);
 /// A thread is not offered to others sooner, since that costs some microseconds.
@@ -425,6 +425,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_smaller_query_goes_first_unless_the_larger_is_older_for_its_size() {
         check(&[('a', 1000, 10), ('b', 1000, 0)], "aaaabbbb").await;
+        check(&[('a', 425, 10), ('b', 11, 0)], "aaaabbbb").await;
         check(&[('L', 32_000, 0), ('s', 1000, 0)], "ssssLLLL").await;
         check(&[('L', 32_000, 2000), ('s', 1000, 0)], "ssssLLLL").await;
         check(&[('L', 32_000, 4000), ('s', 1000, 0)], "LLLLssss").await;
