@@ -57,11 +57,26 @@ pub(crate) fn open_unlisted<T: Message>(
     rows: u64,
     sealed: &[u8],
 ) -> Result<T, FormatError> {
+    decode(&unseal(object, rows, sealed)?).map_err(|damage| damage.of(object))
+}
+
+/// As [`open`], but its fields of `Bytes` share one buffer, whose size comes with it.
+pub(crate) fn open_sharing<T: Message>(
+    entry: &Entry,
+    sealed: &[u8],
+) -> Result<(T, usize), FormatError> {
+    let plain = Bytes::from(unseal(&entry.object, entry.rows, sealed)?);
+    let opened = stratum_wire::decode_sharing(&plain).map_err(|it| damage(it).of(&entry.object))?;
+    Ok((opened, plain.len()))
+}
+
+fn unseal(object: &ObjectName, rows: u64, sealed: &[u8]) -> Result<Vec<u8>, FormatError> {
     let Some((&version, compressed)) = sealed.split_first() else {
         return Err(Damage::new("its footer is empty").of(object));
     };
     match version.cmp(&version_of(object.kind)) {
-        Ordering::Equal => decompress(compressed, rows).map_err(|damage| damage.of(object)),
+        Ordering::Equal => compression::decompress(compressed, opened_bytes_max(rows))
+            .map_err(|damage| damage.of(object)),
         Ordering::Greater => Err(Damage::TooNew(format!("its format, {version},")).of(object)),
         Ordering::Less => Err(FormatError::TooOld {
             object: object.clone(),
@@ -82,10 +97,14 @@ pub(crate) fn decompress<T: Message>(compressed: &[u8], rows: u64) -> Result<T, 
 }
 
 pub fn decode<T: Message>(bytes: &[u8]) -> Result<T, Damage> {
-    stratum_wire::decode(bytes).map_err(|error| match error {
+    stratum_wire::decode(bytes).map_err(damage)
+}
+
+fn damage(error: stratum_wire::Error) -> Damage {
+    match error {
         stratum_wire::Error::Malformed(reason) => Damage::new(reason),
         stratum_wire::Error::TooNew(what) => Damage::TooNew(format!("its {what}")),
-    })
+    }
 }
 
 /// Numbers, as all their lowest bytes, then all their next bytes, and so on, each compressed by

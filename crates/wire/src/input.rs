@@ -1,5 +1,6 @@
 //! The bytes that are still to be decoded.
 
+use bytes::Bytes;
 use prost::encoding::{self, DecodeContext, WireType};
 
 use crate::{Error, Result};
@@ -14,11 +15,32 @@ pub struct Input<'a> {
     bytes: &'a [u8],
     /// How many more messages may lie within each other.
     depth_left: u16,
+    /// The buffer that `bytes` lie in, if values may keep it alive.
+    shared: Option<&'a Bytes>,
 }
 
 impl<'a> Input<'a> {
     pub(crate) fn new(bytes: &'a [u8], depth_left: u16) -> Self {
-        Self { bytes, depth_left }
+        Self {
+            bytes,
+            depth_left,
+            shared: None,
+        }
+    }
+
+    pub(crate) fn sharing(buffer: &'a Bytes) -> Self {
+        Self {
+            shared: Some(buffer),
+            ..Self::new(buffer, DEPTH_MAX)
+        }
+    }
+
+    #[inline]
+    pub(crate) fn into_bytes(self) -> Bytes {
+        match self.shared {
+            Some(buffer) => buffer.slice_ref(self.bytes),
+            None => Bytes::copy_from_slice(self.bytes),
+        }
     }
 
     /// The bytes that are left.
@@ -53,6 +75,7 @@ impl<'a> Input<'a> {
         Ok(Self {
             bytes,
             depth_left: self.depth_left - 1,
+            shared: self.shared,
         })
     }
 

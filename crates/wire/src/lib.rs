@@ -72,6 +72,11 @@ pub fn decode<T: Message>(bytes: &[u8]) -> Result<T> {
     decode_to_depth(bytes, input::DEPTH_MAX)
 }
 
+/// As [`decode`], but fields of `Bytes` are not copied. Each keeps all of `buffer` alive.
+pub fn decode_sharing<T: Message>(buffer: &bytes::Bytes) -> Result<T> {
+    T::take_fields(Input::sharing(buffer))
+}
+
 /// As [`decode`], but it fails if over `depth_max` messages lie within each other.
 pub fn decode_to_depth<T: Message>(bytes: &[u8], depth_max: u16) -> Result<T> {
     T::take_fields(Input::new(bytes, depth_max))

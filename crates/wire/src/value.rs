@@ -93,11 +93,24 @@ macro_rules! byte_strings {
 byte_strings! {
     [] String: String::as_bytes, |bytes| text(bytes).map(Into::into);
     [] Arc<str>: |text| text.as_bytes(), |bytes| text(bytes).map(Into::into);
-    [] Bytes: |bytes| bytes, |bytes| Ok(Bytes::copy_from_slice(bytes));
     [const N: usize] [u8; N]: |bytes| bytes, |bytes| match bytes {
         [] => Ok([0; N]),
         _ => bytes.try_into().or(Err(Error::Malformed("an id has the wrong length"))),
     };
+}
+
+impl Value for Bytes {
+    const WIRE: WireType = WireType::LengthDelimited;
+
+    fn put(&self, out: &mut Vec<u8>) {
+        encode_varint(self.len() as u64, out);
+        out.extend_from_slice(self);
+    }
+
+    #[inline]
+    fn take(input: &mut Input) -> Result<Self> {
+        input.delimited().map(Input::into_bytes)
+    }
 }
 
 fn text(bytes: &[u8]) -> Result<&str> {

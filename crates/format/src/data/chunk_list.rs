@@ -1,12 +1,12 @@
 //! Where a row group's column chunks are.
 //!
-//! These lists are over half of the work of decoding a footer, and most queries want few of a file's row
-//! groups. So each stays as it was stored until it is first used.
+//! These lists are most of a footer, and most queries want few of a file's row groups and columns. So they
+//! stay in the decompressed footer as they were stored, and a chunk is found by counting varints.
 //!
 //! Invariant: a list that turns out to be malformed never passes for one without values. Each of its leaves
 //! then has a chunk that fails its checksum, so whoever reads the row group finds the file damaged.
 
-use std::sync::{Arc, LazyLock};
+use std::{iter::from_fn, sync::OnceLock};
 
 use bytes::Bytes;
 use stratum_model::Extent;
@@ -21,7 +21,7 @@ const UNREADABLE: Extent = Extent {
     checksum: 0,
 };
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Chunk {
     pub leaf: Leaf,
     pub extent: Extent,
@@ -31,90 +31,103 @@ pub(super) struct Chunk {
 /// The chunks' leaves, offsets, lengths, checksums and flags of dictionaries, each as packed varints.
 pub(super) type StoredLists = [Bytes; 5];
 
-type Decode = Box<dyn FnOnce() -> Option<Vec<Chunk>> + Send>;
-
 /// In the order of the leaves. One in which no row has a value has no chunk, which saves the read.
 #[derive(Clone, Debug)]
 pub(super) struct ChunkList {
-    count: usize,
-    chunks: Arc<LazyLock<Option<Vec<Chunk>>, Decode>>,
+    pub stored: StoredLists,
+    is_sound: OnceLock<bool>,
 }
 
 impl ChunkList {
-    pub fn of(chunks: Vec<Chunk>) -> Self {
-        Self::new(chunks.len(), Box::new(|| Some(chunks)))
-    }
-
-    pub fn restore(lists: StoredLists) -> Self {
-        // Each flag is one byte.
-        Self::new(lists[4].len(), Box::new(move || decode(&lists)))
-    }
-
-    fn new(count: usize, decode: Decode) -> Self {
-        let chunks = Arc::new(LazyLock::new(decode));
-        Self { count, chunks }
-    }
-
-    pub fn store(&self) -> StoredLists {
+    pub fn of(chunks: &[Chunk]) -> Self {
         let mut lists = [const { Vec::new() }; 5];
-        for chunk in self.all().expect("only a sound list is written") {
+        for chunk in chunks {
             chunk.leaf.put(&mut lists[0]);
             chunk.extent.offset.put(&mut lists[1]);
             chunk.extent.length.put(&mut lists[2]);
             chunk.extent.checksum.put(&mut lists[3]);
             chunk.has_dictionary.put(&mut lists[4]);
         }
-        lists.map(Bytes::from)
+        Self::restore(lists.map(Bytes::from))
+    }
+
+    pub fn restore(stored: StoredLists) -> Self {
+        let is_sound = OnceLock::new();
+        Self { stored, is_sound }
+    }
+
+    fn lists(&self) -> [&[u8]; 5] {
+        self.stored.each_ref().map(|it| &it[..])
+    }
+
+    fn is_sound(&self) -> bool {
+        *self.is_sound.get_or_init(|| {
+            let (mut lists, mut last) = (self.lists(), None);
+            while lists.iter().any(|it| !it.is_empty()) {
+                match take_chunk(&mut lists).map(|it| it.leaf) {
+                    leaf if leaf > last => last = leaf,
+                    _ => return false,
+                }
+            }
+            true
+        })
     }
 
     /// `None` if it is malformed.
-    pub fn all(&self) -> Option<&[Chunk]> {
-        self.chunks.as_deref()
+    pub fn all(&self) -> Option<impl Iterator<Item = Chunk>> {
+        let mut lists = self.lists();
+        (self.is_sound()).then(|| from_fn(move || take_chunk(&mut lists)))
     }
 
     pub fn get(&self, leaf: Leaf) -> Option<Chunk> {
-        let Some(all) = self.all() else {
+        if !self.is_sound() {
             return Some(Chunk {
                 leaf,
                 extent: UNREADABLE,
                 has_dictionary: false,
             });
-        };
-        Some(all[all.binary_search_by_key(&leaf, |it| it.leaf).ok()?])
+        }
+        let mut leaves = &self.stored[0][..];
+        let place = from_fn(|| take(&mut leaves)).position(|it| it == u64::from(leaf))?;
+        take_chunk(&mut self.lists().map(|list| skip(list, place)))
     }
 
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
         let sound = self.all().into_iter().flatten().map(|it| it.extent);
-        sound.chain(self.all().is_none().then_some(UNREADABLE))
-    }
-
-    /// Once it is decoded, which is the most.
-    pub fn memory_bytes(&self) -> usize {
-        64 + self.count * size_of::<Chunk>()
+        sound.chain((!self.is_sound()).then_some(UNREADABLE))
     }
 }
 
-fn decode(lists: &StoredLists) -> Option<Vec<Chunk>> {
-    let mut lists = lists.each_ref().map(|it| &it[..]);
-    let mut chunks = Vec::with_capacity(lists[4].len());
-    while lists.iter().any(|it| !it.is_empty()) {
-        let [leaves, offsets, lengths, checksums, flags] = &mut lists;
-        let extent = Extent {
+fn take_chunk([leaves, offsets, lengths, checksums, flags]: &mut [&[u8]; 5]) -> Option<Chunk> {
+    Some(Chunk {
+        leaf: take(leaves)?.try_into().ok()?,
+        extent: Extent {
             offset: take(offsets)?,
             length: take(lengths)?.try_into().ok()?,
             checksum: take(checksums)?.try_into().ok()?,
-        };
-        chunks.push(Chunk {
-            leaf: take(leaves)?.try_into().ok()?,
-            extent,
-            has_dictionary: take(flags)? != 0,
-        });
+        },
+        has_dictionary: take(flags)? != 0,
+    })
+}
+
+/// What follows its first `count` varints. Each ends with the first byte whose top bit is clear.
+fn skip(mut list: &[u8], mut count: usize) -> &[u8] {
+    while let Some((word, rest)) = list.split_first_chunk()
+        && let ends = (!u64::from_le_bytes(*word) & 0x8080_8080_8080_8080).count_ones() as usize
+        && ends < count
+    {
+        (list, count) = (rest, count - ends);
     }
-    (chunks.is_sorted_by(|a, b| a.leaf < b.leaf)).then_some(chunks)
+    while count > 0
+        && let Some(&byte) = list.split_off_first()
+    {
+        count -= usize::from(byte < 128);
+    }
+    list
 }
 
 /// A varint of up to 56 bits, so that no extent's end overflows.
-fn take(list: &mut &[u8]) -> Option<u64> {
+pub(super) fn take(list: &mut &[u8]) -> Option<u64> {
     let mut number = 0;
     for shift in (0..56).step_by(7) {
         let &byte = list.split_off_first()?;
@@ -128,7 +141,37 @@ fn take(list: &mut &[u8]) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng, rngs::SmallRng};
+
     use super::*;
+
+    #[test]
+    fn every_chunk_is_found_however_wide_the_numbers_before_it() {
+        for seed in 0..500 {
+            let random = &mut SmallRng::seed_from_u64(seed);
+            let leaves = Vec::from_iter((0..200).filter(|_| random.random_bool(0.3)));
+            let chunks = Vec::from_iter(leaves.into_iter().map(|leaf| {
+                let [offset, length, checksum, flag] = [56, 32, 32, 1]
+                    .map(|bits| random.random::<u64>() >> random.random_range(64 - bits..64));
+                let (length, checksum) = (length as u32, checksum as u32);
+                Chunk {
+                    leaf,
+                    extent: Extent {
+                        offset,
+                        length,
+                        checksum,
+                    },
+                    has_dictionary: flag == 1,
+                }
+            }));
+            let list = ChunkList::of(&chunks);
+            assert_eq!(
+                Vec::from_iter((0..200).filter_map(|it| list.get(it))),
+                chunks
+            );
+            assert_eq!(Vec::from_iter(list.all().unwrap()), chunks);
+        }
+    }
 
     #[test]
     fn a_malformed_list_is_unreadable_and_not_empty() {
@@ -137,7 +180,7 @@ mod tests {
             extent: Extent::of(u64::from(leaf) << 33, b"bytes"),
             has_dictionary: true,
         };
-        let sound = ChunkList::of(vec![chunk(1), chunk(300)]).store();
+        let sound = ChunkList::of(&[chunk(1), chunk(300)]).stored;
         let extents = |lists| {
             [1, 2, 300].map({
                 let list = ChunkList::restore(lists);
@@ -147,7 +190,7 @@ mod tests {
         let expected = [Some(chunk(1).extent), None, Some(chunk(300).extent)];
         assert_eq!(extents(sound.clone()), expected);
 
-        let unsorted = ChunkList::of(vec![chunk(300), chunk(1)]).store();
+        let unsorted = ChunkList::of(&[chunk(300), chunk(1)]).stored;
         let cut = (0..5).map(|list| {
             let mut lists = sound.clone();
             lists[list].truncate(sound[list].len() - 1);

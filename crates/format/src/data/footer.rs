@@ -28,6 +28,8 @@ pub struct Footer {
     pub(super) object: ObjectName,
     pub(super) layout: Layout,
     pub(super) contents: Contents,
+    /// Of the decompressed footer, which the lists of chunks keep alive.
+    plain_bytes: usize,
 }
 
 #[derive(Debug)]
@@ -73,13 +75,20 @@ message!(Contents {
 /// What is known of one attribute map's keys.
 #[derive(Debug)]
 pub(super) struct Keys {
-    /// Of those with the best claim to a column. Only a merge keeps them in memory.
-    pub counts: Vec<(Arc<str>, KeyCount)>,
+    /// Of those with the best claim to a column. Only a merge keeps them in memory, or reads their names.
+    pub counts: Vec<(Bytes, KeyCount)>,
     /// The checksum of every key that is in some residual, in order, if `are_all_listed`.
     pub in_residuals: Vec<u32>,
     pub are_all_listed: bool,
 }
 message!(Keys { 1 counts, 2 in_residuals, 3 are_all_listed });
+
+impl Keys {
+    /// They only decide which keys get columns, so a name that is not text is passed over.
+    pub fn counts(&self) -> impl Iterator<Item = (&str, KeyCount)> {
+        (self.counts.iter()).filter_map(|(key, count)| Some((str::from_utf8(key).ok()?, *count)))
+    }
+}
 
 /// What the row groups' bloom filters hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -153,18 +162,19 @@ impl Footer {
         Ok(Self::checked(entry, bytes)?.for_reading())
     }
 
-    /// The same, but where a row group's chunks are is decoded and checked only when that is asked.
+    /// The same, but where a row group's chunks are is checked only when that is asked.
     pub fn decode_lazily(entry: &Entry, bytes: &[u8]) -> Result<Self, FormatError> {
-        Ok(Self::new(entry, sealed::open(entry, bytes)?)?.for_reading())
+        Ok(Self::new(entry, bytes)?.for_reading())
     }
 
     fn checked(entry: &Entry, bytes: &[u8]) -> Result<Self, FormatError> {
-        let footer = Self::new(entry, sealed::open(entry, bytes)?)?;
+        let footer = Self::new(entry, bytes)?;
         (footer.contents.check_chunks(entry)).map_err(|damage| damage.of(&entry.object))?;
         Ok(footer)
     }
 
     fn for_reading(mut self) -> Self {
+        self.contents.groups.shrink_to_fit();
         self.contents.columns = Names::default();
         self.contents.resource_keys.counts = Vec::new();
         self.contents.attribute_keys.counts = Vec::new();
@@ -176,8 +186,8 @@ impl Footer {
         let footer = Self::checked(entry, bytes)?;
         let known: AHashSet<_> = footer.layout.leaves().collect();
         let lists = footer.groups().iter().filter_map(|it| it.chunks.all());
-        let mut chunks = lists.flatten();
-        match chunks.find(|chunk| !known.contains(&chunk.leaf)) {
+        let unknown = lists.flatten().find(|chunk| !known.contains(&chunk.leaf));
+        match unknown {
             Some(unknown) => Err(FormatError::TooNew {
                 object: entry.object.clone(),
                 novelty: format!(
@@ -189,7 +199,8 @@ impl Footer {
         }
     }
 
-    fn new(entry: &Entry, contents: Contents) -> Result<Self, FormatError> {
+    fn new(entry: &Entry, bytes: &[u8]) -> Result<Self, FormatError> {
+        let (contents, plain_bytes): (Contents, _) = sealed::open_sharing(entry, bytes)?;
         contents
             .check(entry)
             .map_err(|damage| damage.of(&entry.object))?;
@@ -197,6 +208,7 @@ impl Footer {
             object: entry.object.clone(),
             layout: Layout::new(contents.signal, &contents.columns),
             contents,
+            plain_bytes,
         })
     }
 
@@ -219,12 +231,13 @@ impl Footer {
 
     pub fn memory_bytes(&self) -> usize {
         let group_bytes =
-            |group: &Group| 192 + group.chunks.memory_bytes() + size_of_val(&group.segments[..]);
+            |group: &Group| size_of::<Group>() + 32 + size_of_val(&group.segments[..]);
         let key_bytes = |map| {
             64 * self.layout.map(map).shredded.len()
                 + size_of_val(&self.contents.keys(map).in_residuals[..])
         };
         size_of::<Self>()
+            + self.plain_bytes
             + AttributeMap::ALL.map(key_bytes).iter().sum::<usize>()
             + self.contents.services.memory_bytes()
             + self.groups().iter().map(group_bytes).sum::<usize>()
@@ -485,10 +498,10 @@ impl Contents {
     }
 
     fn check_chunks(&self, entry: &Entry) -> Result<(), Damage> {
-        let is_known = |chunk: &Chunk| usize::from(chunk.leaf) < self.columns.len();
+        let is_known = |chunk: Chunk| usize::from(chunk.leaf) < self.columns.len();
         for group in &self.groups {
             Damage::check(
-                (group.chunks.all()).is_some_and(|all| all.iter().all(is_known)),
+                (group.chunks.all()).is_some_and(|mut all| all.all(is_known)),
                 "a row group has the wrong columns",
             )?;
             Damage::check(entry.holds(group.extents()), "a chunk lies beyond its end")?;

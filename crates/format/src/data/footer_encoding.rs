@@ -5,10 +5,10 @@
 
 use bytes::Bytes;
 use stratum_model::{Extent, TimeRanges};
-use stratum_wire::{Error, convert, message};
+use stratum_wire::{Error, Value, convert, message};
 
 use super::{
-    chunk_list::ChunkList,
+    chunk_list::{ChunkList, take},
     footer::{Group, StoredSegment},
 };
 use crate::Severities;
@@ -18,12 +18,12 @@ struct StoredGroup {
     times: TimeRanges,
     durations: Option<(i64, i64)>,
     filter: Option<Extent>,
-    /// Each segment's service, less that of the segment before.
-    service_steps: Vec<u32>,
-    segment_rows: Vec<u32>,
-    severities: Vec<Severities>,
-    segment_times: Vec<u16>,
-    /// This and the next four are lists of numbers too, which [`ChunkList`] decodes.
+    /// Each segment's service, less that of the segment before. Like all the `Bytes` below, it is a packed
+    /// list of varints, which is read where it lies.
+    service_steps: Bytes,
+    segment_rows: Bytes,
+    severities: Bytes,
+    segment_times: Bytes,
     leaves: Bytes,
     offsets: Bytes,
     lengths: Bytes,
@@ -52,7 +52,7 @@ convert!(Group as StoredGroup, StoredGroup::of, StoredGroup::restore);
 impl StoredGroup {
     fn of(group: &Group) -> Self {
         let segments = || group.segments.iter();
-        let [leaves, offsets, lengths, checksums, have_dictionaries] = group.chunks.store();
+        let [leaves, offsets, lengths, checksums, have_dictionaries] = group.chunks.stored.clone();
         Self {
             rows: group.rows,
             times: group.times.clone(),
@@ -61,8 +61,8 @@ impl StoredGroup {
             fingerprint: group.fingerprint,
             service_steps: steps(segments().map(|it| it.service)),
             segment_rows: steps(segments().map(|it| it.end)),
-            severities: segments().map(|it| it.severities).collect(),
-            segment_times: segments().map(|it| u16::from_le_bytes(it.times)).collect(),
+            severities: pack(segments().map(|it| it.severities)),
+            segment_times: pack(segments().map(|it| u16::from_le_bytes(it.times))),
             leaves,
             offsets,
             lengths,
@@ -72,30 +72,11 @@ impl StoredGroup {
     }
 
     fn restore(self) -> Result<Group, Error> {
-        let segments = self.service_steps.len();
-        let of_segments = [
-            self.segment_rows.len(),
-            self.severities.len(),
-            self.segment_times.len(),
-        ];
-        if of_segments != [segments; 3] {
-            return Err(Error::Malformed("a row group's lists differ in length"));
-        }
-        let (mut service, mut end) = (0u32, 0u32);
-        let segment = |at: usize| {
-            service = service.saturating_add(self.service_steps[at]);
-            end = end.saturating_add(self.segment_rows[at]);
-            StoredSegment {
-                service,
-                end,
-                severities: self.severities[at],
-                times: self.segment_times[at].to_le_bytes(),
-            }
-        };
         Ok(Group {
+            segments: (self.segments())
+                .ok_or(Error::Malformed("a row group's segments are malformed"))?,
             rows: self.rows,
             durations: self.durations.map(|(min, max)| min..=max),
-            segments: (0..segments).map(segment).collect(),
             filter: self.filter,
             fingerprint: self.fingerprint,
             chunks: ChunkList::restore([
@@ -108,10 +89,40 @@ impl StoredGroup {
             times: self.times,
         })
     }
+
+    fn segments(&self) -> Option<Vec<StoredSegment>> {
+        let mut lists = [
+            &self.service_steps,
+            &self.segment_rows,
+            &self.severities,
+            &self.segment_times,
+        ]
+        .map(|it| &it[..]);
+        let count = lists[0].iter().filter(|&&byte| byte < 128).count();
+        let (mut segments, mut service, mut end) = (Vec::with_capacity(count), 0u32, 0u32);
+        while lists.iter().any(|it| !it.is_empty()) {
+            let [steps, rows, severities, times] = &mut lists;
+            service = service.saturating_add(take(steps)?.try_into().ok()?);
+            end = end.saturating_add(take(rows)?.try_into().ok()?);
+            segments.push(StoredSegment {
+                service,
+                end,
+                severities: Severities(take(severities)?.try_into().ok()?),
+                times: u16::try_from(take(times)?).ok()?.to_le_bytes(),
+            });
+        }
+        Some(segments)
+    }
 }
 
-fn steps(rising: impl Iterator<Item = u32>) -> Vec<u32> {
+fn steps(rising: impl Iterator<Item = u32>) -> Bytes {
     let mut before = 0;
     let step = |number| number - std::mem::replace(&mut before, number);
-    rising.map(step).collect()
+    pack(rising.map(step))
+}
+
+fn pack(numbers: impl Iterator<Item = impl Value>) -> Bytes {
+    let mut packed = Vec::new();
+    numbers.for_each(|it| it.put(&mut packed));
+    packed.into()
 }

@@ -141,10 +141,10 @@ fn with_extent_replaced(entry: &Entry, footer: &[u8], old: Extent, new: Extent) 
         Kind::Data => {
             let mut contents: super::footer::Contents = sealed::open(entry, footer).unwrap();
             let group = &mut contents.groups[0];
-            let mut chunks = group.chunks.all().unwrap().to_vec();
+            let mut chunks = Vec::from_iter(group.chunks.all().unwrap());
             let extents = chunks.iter_mut().map(|chunk| &mut chunk.extent);
             extents.chain(&mut group.filter).for_each(replace);
-            group.chunks = super::chunk_list::ChunkList::of(chunks);
+            group.chunks = super::chunk_list::ChunkList::of(&chunks);
             sealed::seal(Kind::Data, &contents)
         }
         Kind::Index => {

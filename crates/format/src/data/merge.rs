@@ -142,12 +142,12 @@ pub(super) fn schema_of(
     for file in files {
         counts.nested.extend(&file.footer.contents.nested_keys);
         for map in AttributeMap::ALL {
-            for (key, count) in &file.footer.contents.keys(map).counts {
+            for (key, count) in file.footer.contents.keys(map).counts() {
                 if only
                     .as_ref()
-                    .is_none_or(|it| it[map as usize].contains(&**key))
+                    .is_none_or(|it| it[map as usize].contains(key))
                 {
-                    counts.add(map, key, *count);
+                    counts.add(map, key, count);
                 }
             }
         }

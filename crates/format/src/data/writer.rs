@@ -299,7 +299,7 @@ impl FileWriter {
         let share = |count: u64| count.saturating_mul(group.rows.into()).div_ceil(rows);
         for map in AttributeMap::ALL {
             let keys = from.contents.keys(map);
-            for (key, count) in &keys.counts {
+            for (key, count) in keys.counts() {
                 let (rows, values) = (share(count.rows), share(count.values));
                 self.key_counts.add(map, key, KeyCount { rows, values });
             }
@@ -388,7 +388,7 @@ impl FileWriter {
             for stripe in stripes(self.schema.layout.signal, groups) {
                 let placed = file.write_stripe(encoded.by_ref().take(stripe.len()).collect())?;
                 for (group, chunks) in stripe.iter_mut().zip(placed) {
-                    group.chunks = ChunkList::of(chunks);
+                    group.chunks = ChunkList::of(&chunks);
                 }
             }
             for (group, bloom) in groups.iter_mut().zip(&mut blooms) {
@@ -435,8 +435,9 @@ impl FileWriter {
         let listed = &self.residual_keys[map as usize];
         let are_all_listed =
             listed.len() <= LISTED_KEYS_MAX && !self.has_unlisted_keys[map as usize];
+        let counts = self.key_counts.leading(map).into_iter();
         Keys {
-            counts: self.key_counts.leading(map),
+            counts: Vec::from_iter(counts.map(|(key, count)| (key.to_string().into(), count))),
             in_residuals: listed.iter().copied().filter(|_| are_all_listed).collect(),
             are_all_listed,
         }
@@ -481,7 +482,7 @@ fn describe(group: &GroupBuilder, mut segments: Vec<StoredSegment>) -> Group {
         durations,
         segments,
         filter: None,
-        chunks: ChunkList::of(Vec::new()),
+        chunks: ChunkList::of(&[]),
         fingerprint: 0,
     }
 }
