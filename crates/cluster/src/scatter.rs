@@ -34,8 +34,9 @@ use crate::{
 /// finish together.
 const TASKS_PER_CORE: Threshold = Threshold::new(8);
 const TASKS_PER_NODE_MAX: usize = 48;
-/// Pruning waits while this many morsels are queued.
-const QUEUED_MORSELS_MAX: usize = 16_384;
+/// Pruning waits while this many morsels are queued. With fewer, homes would take over each other's. With
+/// more, a morsel would find its footer gone from its home's cache.
+const QUEUED_MORSELS_MAX: Threshold = Threshold::new(256);
 const TICK: Duration = Duration::from_millis(50);
 const REST_WHEN_BUSY: Duration = Duration::from_millis(250);
 
@@ -168,7 +169,7 @@ impl Scatter for ScatterGather {
             }
         }
         self.dispatch();
-        self.work_until(|dispatch| dispatch.schedule.queued() < QUEUED_MORSELS_MAX)
+        self.work_until(|dispatch| dispatch.schedule.queued() < QUEUED_MORSELS_MAX.get())
             .await
     }
 

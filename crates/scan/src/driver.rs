@@ -1,7 +1,7 @@
 //! Keeps a scan's reads in flight: opens files, cuts their row groups into morsels, and starts as
 //! many as memory allows.
 //!
-//! Morsels are planned well ahead of being read, so that a scan is soon known to be one.
+//! Every queue is short, so that files are opened little faster than they are read.
 
 use std::sync::Arc;
 
@@ -32,9 +32,8 @@ use crate::{error::Result, producer::produce};
 /// than a node has.
 const FETCHED_BYTES_MAX: usize = 128 << 20;
 const MORSELS_MAX: usize = 2048;
-/// Planned and not started. So many are tens of seconds of work, and a few megabytes.
-const PLANNED_MORSELS_MAX: Threshold = Threshold::new(2048);
-const STARTED_AT_ONCE_MAX: usize = 256;
+/// Planned and not started. They fill one call to a home.
+const PLANNED_MORSELS_MAX: Threshold = Threshold::new(64);
 /// Their bytes are mostly here already, so more would only take memory from scans that wait for the
 /// bucket.
 const FILE_BATCHES_MAX: usize = 24;
@@ -136,7 +135,9 @@ async fn all_at_once<O: Reducer>(
     let start = async {
         let queue = stream::poll_fn(|context| queue.poll_recv(context));
         // Those that are planned by now share their calls to a home.
-        let queue = queue.ready_chunks(STARTED_AT_ONCE_MAX).map(Either::Left);
+        let queue = queue
+            .ready_chunks(PLANNED_MORSELS_MAX.get())
+            .map(Either::Left);
         let mut work = stream::select(queue, stream::iter(file_batches).map(Either::Right));
         let places = Arc::new(Semaphore::new(FILE_BATCHES_MAX));
         while let Some(next) = work.next().await {

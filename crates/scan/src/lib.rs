@@ -40,6 +40,7 @@ mod look_up;
 mod members;
 mod memory_pool;
 mod morsel;
+mod open_ahead;
 mod opening;
 mod page;
 mod placement;

@@ -18,18 +18,20 @@ use std::sync::{
 
 use futures::{
     FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt,
-    future::{self, BoxFuture, try_join_all},
+    future::try_join_all,
     stream::{self, BoxStream},
 };
 use itertools::Itertools;
 use parking_lot::Mutex;
 use stratum_format::{Footer, Group};
 use stratum_model::Entry;
-use tokio::{sync::Semaphore, task::JoinSet};
+use stratum_plan::is_scan;
+use tokio::task::JoinSet;
 
 use crate::{
     Declined, GroupRows, Opening, Result, Scan, Threshold,
     candidate::{Candidate, rows_of},
+    open_ahead::{Opens, open_ahead},
 };
 
 /// Files being opened at once by one scan, and by one that seeks the first rows, in which that is a whole round.
@@ -37,6 +39,8 @@ const OPENS_MAX: usize = 256;
 const WAVE_OPENS_MAX: usize = 512;
 /// A scan that is shared opens this many times more.
 const SHARED_OPENS_FACTOR: Threshold = Threshold::new(4);
+/// The stored footers of about 20 full files, whose rows are seconds of work.
+const FIRST_FOOTER_BYTES: Threshold = Threshold::new(1 << 20);
 
 /// A file on its way to being opened.
 pub(crate) struct Listed {
@@ -45,6 +49,12 @@ pub(crate) struct Listed {
     pub rows: u64,
     /// If this node has opened it before.
     pub footer: Option<Arc<Footer>>,
+}
+
+impl Listed {
+    fn footer_bytes(&self) -> usize {
+        self.opening.file.footer.length as usize
+    }
 }
 
 /// The candidates of each of some files.
@@ -88,30 +98,43 @@ impl Placement {
         self: &'a Arc<Self>,
         files: impl Stream<Item = Result<Listed>> + Send + 'a,
     ) -> BoxStream<'a, Result<Vec<Candidate>>> {
-        let at_once = self.scan.top.map_or(OPENS_MAX, |_| WAVE_OPENS_MAX);
-        let room = Arc::new(Semaphore::new(SHARED_OPENS_FACTOR.get() * at_once));
-        let divide = move |files: Vec<Result<Listed>>| match files.into_iter().collect() {
-            Ok(files) => stream::iter(self.divide(files, &room)),
-            Err(error) => stream::iter(vec![future::err(error).boxed()]),
+        // A wave, and what counts or the index have led to, is opened in one round.
+        let scan = &self.scan;
+        let bytes_max = match scan.top {
+            None if is_scan(&scan.request, &scan.filter.condition, scan.share) => {
+                FIRST_FOOTER_BYTES.get()
+            }
+            _ => usize::MAX,
         };
-        let batches = files.ready_chunks(at_once).flat_map(divide).boxed();
-        let each = batches.buffer_unordered(at_once);
+        let at_once = self.scan.top.map_or(OPENS_MAX, |_| WAVE_OPENS_MAX);
+        let files_max = move || match self.is_shared() {
+            true => at_once * SHARED_OPENS_FACTOR.get(),
+            false => at_once,
+        };
+        let each = open_ahead(
+            files.boxed(),
+            Listed::footer_bytes,
+            bytes_max,
+            files_max,
+            |files| self.divide(files),
+        );
         let each = each.map_ok(|batch| stream::iter(batch).map(Ok));
         each.try_flatten().boxed()
     }
 
     /// Into batches: one for each node, or one for each file if all stay here.
-    fn divide<'a>(
-        self: &'a Arc<Self>,
-        files: Vec<Listed>,
-        room: &Arc<Semaphore>,
-    ) -> Vec<BoxFuture<'a, Result<Batch>>> {
+    fn divide<'a>(self: &'a Arc<Self>, files: Vec<Listed>) -> Vec<Opens<'a, Vec<Candidate>>> {
         let new = files.iter().filter(|it| it.opening.groups_left.is_empty());
         let weight = new.map(|it| it.opening.file.bytes + it.rows).sum();
         self.weight.fetch_add(weight, Relaxed);
         // Only this node has the keys of a join.
         if self.scan.request.joined_to.is_some() || !self.is_shared() {
-            let alone = |file| self.open_here(file).map_ok(|it| vec![it]).boxed();
+            let alone = |file: Listed| {
+                (
+                    file.footer_bytes(),
+                    self.open_here(file).map_ok(|it| vec![it]).boxed(),
+                )
+            };
             return files.into_iter().map(alone).collect();
         }
         let home_of = |it: &Listed| match it.footer {
@@ -119,16 +142,15 @@ impl Placement {
             None => self.home_of(&it.opening.file),
         };
         let batch = |(home, files): (_, Vec<Listed>)| {
-            let room = room.clone();
-            async move {
-                let _room = room.acquire_many(files.len() as u32).await;
+            let bytes = files.iter().map(Listed::footer_bytes).sum();
+            let opened = async move {
                 // In a task, since a call that was not polled while its scan waited would pass for late.
                 let (own, mut task) = (self.clone(), JoinSet::new());
                 let open = async move { own.open_at(home, files).await };
                 self.scan.query.account.spawn(&mut task, open);
                 task.join_next().await.expect("it was spawned")?
-            }
-            .boxed()
+            };
+            (bytes, opened.boxed())
         };
         let by_home = files.into_iter().into_group_map_by(home_of);
         by_home.into_iter().map(batch).collect()
