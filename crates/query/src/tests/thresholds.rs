@@ -43,6 +43,7 @@ fn any_query_equals_a_full_scan() {
 #[test]
 fn the_window_answers_as_a_full_scan() {
     with_tiny_thresholds(window::check_with_fickle_homes);
+    with_tiny_thresholds(async |seed| _ = window::check_cuts(seed).await);
 }
 
 #[test]

@@ -433,6 +433,111 @@ async fn flushed_files_stand_in_for_merged_ones_unless_a_swap_took_rows_away() {
     assert!(fixture.lines(&sql).await[0].ends_with(" | 12000"));
 }
 
+/// One of those that `EXPLAIN ANALYZE` shows.
+async fn counter(fixture: &Fixture, sql: &str, name: &str) -> usize {
+    let answer = fixture.sql(&format!("EXPLAIN ANALYZE {sql}")).await;
+    let plan = super::fixture::lines(&answer.unwrap().value.batches).concat();
+    let count = (plan.split_once(&format!("{name}="))).map_or("0", |it| it.1);
+    let count = count.split(|it: char| !it.is_ascii_digit()).next();
+    count.unwrap().parse().unwrap()
+}
+
+/// A minute of flushes with late rows, merged, in a window that has room for only some of them.
+async fn half_held_minute(seed: u64, window_bytes: usize) -> Fixture {
+    let mut fixture = new_fixture(2 * seed + 1).await;
+    (fixture.has_late_rows, fixture.rows_per_second) = (true, Some(1e6));
+    for second in 0..60 {
+        let mut records = Vec::new();
+        for row in 0..3000 {
+            let late = if row % 200 == 9 {
+                fixture.random.random_range(0..=second)
+            } else {
+                0
+            };
+            let times = TimeRange::window(fixture.start + (second - late) * SECOND, SECOND);
+            records.push(record(&mut fixture.random, Signal::Logs, times, IDS));
+        }
+        fixture.commit(Signal::Logs, records).await;
+    }
+    let files = fixture.entries(Signal::Logs, Kind::Data).await;
+    for (number, some) in files.chunks(20).enumerate() {
+        fixture.summarizes = number < seed as usize % 3;
+        fixture.merge(some.to_vec(), false).await;
+    }
+    fixture.fan_out_with([], with_window(window_bytes));
+    fixture
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_holds_half_of_the_last_minute_answers_for_that_half() {
+    let fixture = half_held_minute(0, 3 << 20).await;
+    let sql = format!(
+        "SELECT date_bin(INTERVAL '1 second', time), count(*) FROM logs
+         WHERE time >= {} AND has_token(body, 'card') GROUP BY 1 ORDER BY 1",
+        fixture.time(0)
+    );
+    for _ in 0..3 {
+        assert!(compare(&fixture, &fixture.plain(), &sql).await);
+        sleep(Duration::from_secs(2)).await;
+    }
+    let held = counter(&fixture, &sql, "files_in_window").await;
+    assert!((5..45).contains(&held), "{held} files");
+    assert_eq!(counter(&fixture, &sql, "window_cuts_at_horizon").await, 1);
+    assert!(counter(&fixture, &sql, "files_opened").await <= 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn answers_equal_full_scans_wherever_the_stand_ins_are_cut() {
+    let cuts = JoinSet::from_iter((0..3).map(check_cuts)).join_all().await;
+    assert!(cuts.iter().sum::<usize>() > 20, "{cuts:?}");
+}
+
+/// Returns how many answers were partly the stand-ins' and partly the snapshot's.
+pub async fn check_cuts(seed: u64) -> usize {
+    let mut fixture = half_held_minute(seed, (3 + seed as usize % 3) << 20).await;
+    let (plain, mut cuts) = (fixture.plain(), 0);
+    // So many want its files that they are built, until there is no room.
+    let fill = COUNT.replace("WHERE", &format!("WHERE time >= {} AND", fixture.time(0)));
+    for _ in 0..10 {
+        fixture
+            .lines(&fill.replace("count(*)", "count(DISTINCT host)"))
+            .await;
+    }
+    for _ in 0..30 {
+        let bound = fixture.random.random_range(0..30 * SECOND);
+        let test = pick(
+            &mut fixture,
+            &[
+                "has_token(body, 'card')",
+                "host > 'cart'",
+                "service = 'cart'",
+            ],
+        );
+        let rows = format!("logs WHERE time >= {} AND {test}", fixture.time(bound));
+        let bin = |seconds| format!("date_bin(INTERVAL '{seconds} seconds', time)");
+        let limit = pick(&mut fixture, &["1", "300", "9000"]);
+        let queries = [
+            format!("SELECT service, count(*) FROM {rows} GROUP BY 1 ORDER BY 1"),
+            format!("SELECT count(DISTINCT service), max(time) FROM {rows}"),
+            format!(
+                "SELECT {}, count(*) FROM {rows} GROUP BY 1 ORDER BY 1",
+                bin(2)
+            ),
+            format!(
+                "SELECT {}, count(*) FROM {rows} GROUP BY 1 ORDER BY 1",
+                bin(10)
+            ),
+            format!("SELECT time, span_id FROM {rows} ORDER BY 1, 2 LIMIT {limit}"),
+            format!("SELECT time, span_id FROM {rows} ORDER BY 1 DESC, 2 LIMIT {limit}"),
+        ];
+        let sql = queries.choose(&mut fixture.random).unwrap();
+        compare(&fixture, &plain, sql).await;
+        let is_cut = counter(&fixture, sql, "window_cuts_at_horizon").await > 0;
+        cuts += usize::from(is_cut && counter(&fixture, sql, "files_in_window").await > 0);
+    }
+    cuts
+}
+
 #[tokio::test(start_paused = true)]
 async fn late_rows_take_one_small_read_of_each_flushed_file() {
     let mut fixture = new_fixture(2).await;

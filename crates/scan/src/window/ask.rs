@@ -41,7 +41,7 @@ pub(crate) struct WindowShare {
 #[derive(Default)]
 pub(super) struct Answer {
     /// How many it has answered for, and their rows.
-    files: usize,
+    pub files: usize,
     pub rows: u64,
     pub states: Vec<RecordBatch>,
     pub found: Vec<Found>,

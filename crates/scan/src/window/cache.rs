@@ -58,7 +58,7 @@ pub(super) struct State {
 /// While a query holds it, the files of its snapshot are kept as if no time had passed, room permitting.
 pub(crate) struct Pin {
     version: Version,
-    pub(super) since: Instant,
+    since: Instant,
 }
 
 impl Window {
@@ -116,6 +116,15 @@ impl Window {
 
     pub(super) fn has_many_late_rows(&self, table: &TableName) -> bool {
         (self.state.lock().tables.get(table)).is_some_and(|it| it.has_many_late_rows)
+    }
+
+    /// Those of some flushed files for which this node would have no room.
+    pub(super) fn beyond_horizon(&self, files: &[Arc<Entry>]) -> Vec<Arc<Entry>> {
+        let slots = &self.state.lock().slots;
+        let beyond = files
+            .iter()
+            .filter(|it| slots.is_beyond_horizon(it, Scope::All));
+        beyond.cloned().collect()
     }
 
     /// The blocks of each file, if they have been built with `parts` or soon are.

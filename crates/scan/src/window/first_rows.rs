@@ -10,19 +10,27 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, future::try_join, stream};
+use futures::{StreamExt, stream};
 use stratum_model::{Nanos, SECOND, TimeRange};
 use stratum_plan::ScanRequest;
 use stratum_summary::Resolution;
 use tokio::task::JoinSet;
 
-use super::recent::Batches;
+use super::recent::{Batches, StandIns};
 use crate::{
     Result, Scan,
     top_k::{First, Top, TopK},
 };
 
 const FIRST_STEP: Nanos = 2 * SECOND;
+
+/// What blocks have given for some times.
+struct Step {
+    searched: TimeRange,
+    /// The `rows` are at least so many.
+    found: usize,
+    rows: Batches,
+}
 
 impl Scan {
     pub(super) fn find_with_stand_ins(&self, now: Nanos) -> Option<Batches> {
@@ -39,8 +47,13 @@ impl Scan {
         (!first.is_empty()).then(|| self.later(self.clone().find_in_steps(top, first, now)))
     }
 
-    async fn find_in_steps(self, top: Top, mut searched: TimeRange, now: Nanos) -> Result<Batches> {
-        let Some((found, rows)) = self.within(searched).step().await? else {
+    async fn find_in_steps(self, top: Top, first: TimeRange, now: Nanos) -> Result<Batches> {
+        let Some(Step {
+            mut searched,
+            found,
+            rows,
+        }) = self.within(first).step().await?
+        else {
             return Ok(self.read_snapshot());
         };
         let (mut all_rows, mut missing) = (vec![rows], top.rows);
@@ -49,36 +62,40 @@ impl Scan {
             let period = TimeRange::window(searched.min, Resolution::TenSeconds.length());
             let further = || searched.hull(period).hull(self.unsummarized_end(now));
             if missing > 0
+                && searched == first
                 && let Some(next) = self.before(searched, further(), missing)
+                && let Some(step) = next.step().await?
             {
-                searched = searched.hull(next.filter.window);
-                let Some((found, rows)) = next.step().await? else {
-                    return Ok(self.read_snapshot());
-                };
-                missing = missing.saturating_sub(found);
-                all_rows.push(rows);
+                searched = searched.hull(step.searched);
+                missing = missing.saturating_sub(step.found);
+                all_rows.push(step.rows);
             }
         }
+        assert_eq!(
+            searched.max, self.filter.window.max,
+            "later times were left out"
+        );
         let earlier = self.before(searched, TimeRange::ALL, missing);
         all_rows.extend(earlier.map(|it| it.read_snapshot()));
         Ok(stream::select_all(all_rows).boxed())
     }
 
-    /// Searches all its times. Returns its partial results, and a number of rows that they have at least.
-    /// `None` if blocks are of no help.
-    async fn step(self) -> Result<Option<(usize, Batches)>> {
-        // The last flushed files may still be on their way, and the next step need not wait for them.
-        let (scan, mut flushed, mut of_last) = (self.clone(), self.flushed_files(), JoinSet::new());
-        let asked = flushed.len() - flushed.len() / 4;
-        let last = flushed.split_off(asked);
-        (self.query.account).spawn(&mut of_last, async move { scan.ask(last).await });
-
-        let (mut answer, replaced) = try_join(self.ask(flushed), self.ask_stand_ins()).await?;
-        let Some(replaced) = replaced.filter(|_| answer.left.len() <= asked / 2) else {
-            return Ok(None);
+    /// Searches its times, or the last of them. `None` if blocks are of no help.
+    async fn step(mut self) -> Result<Option<Step>> {
+        let (mut answer, mut of_last) = loop {
+            // The last flushed files may still be on their way, and the next step need not wait for them.
+            let (scan, mut flushed, mut of_last) =
+                (self.clone(), self.flushed_files(), JoinSet::new());
+            let last = flushed.split_off(flushed.len() - flushed.len() / 4);
+            (self.query.account).spawn(&mut of_last, async move { scan.ask(last).await });
+            match self.ask_stand_ins(flushed).await? {
+                StandIns::Answered(answer) if answer.left.len() > answer.files => return Ok(None),
+                StandIns::Answered(answer) => break (answer, of_last),
+                StandIns::OnlyFor(times) if times.is_empty() => return Ok(None),
+                StandIns::OnlyFor(times) => self = self.within(times),
+            }
         };
-        answer.append(replaced);
-        let found = answer.found.len();
+        let (searched, found) = (self.filter.window, answer.found.len());
         let rows = self.clone().later(async move {
             answer.append(of_last.join_next().await.expect("it was spawned")??);
             self.count_as_listed(&answer);
@@ -86,7 +103,11 @@ impl Scan {
             self.offer_found_rows(answer.found, &top_k)?;
             Ok(self.read_files(answer.left, Some(top_k)))
         });
-        Ok(Some((found, rows)))
+        Ok(Some(Step {
+            searched,
+            found,
+            rows,
+        }))
     }
 
     /// The scan for so many more `rows`, among those of `times` that are before the `searched` ones.

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::join;
 use stratum_catalog::Snapshot;
-use stratum_model::{Entry, Nanos, TimeRange};
+use stratum_model::{Entry, Nanos, TimeRange, nanos};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep, timeout},
@@ -105,7 +105,7 @@ fn look(resources: &Resources, snapshot: &Snapshot, name: &TableName) {
     for file in &with_late {
         (Scope::light(file, &[]).into_iter()).for_each(|scope| keep(file, scope, soon));
     }
-    let as_stand_in = soon + Duration::from_nanos(RECENT as u64);
+    let as_stand_in = Instant::now() + Duration::from_nanos(RECENT as u64);
     for file in &flushed {
         let is_wanted = |scope: &Scope| match is_small(file) {
             true => *scope == Scope::All,
@@ -130,7 +130,7 @@ async fn watch_stand_ins(resources: &Resources) {
             && let (Ok(snapshot), Ok(clock)) = (catalog.snapshot(None).await, catalog.clock())
         {
             for (tenant, signal) in &tables {
-                let times = TimeRange::since(clock.now - RECENT);
+                let times = TimeRange::since(clock.now - RECENT + nanos(LINGER));
                 let mut files = catalog.before_merges(&snapshot, tenant, *signal, times);
                 files.retain(|it| !it.covered);
                 resources.cluster.keep_own(&mut files);

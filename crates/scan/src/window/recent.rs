@@ -12,6 +12,9 @@
 //!
 //! The middle is an ordinary scan, to which only late rows are new.
 //!
+//! A window that is new or full lacks its oldest files. The stand-ins then answer from the second on at which
+//! they are held, and only the times before that are read from the snapshot.
+//!
 //! Invariant: the stand-ins of a range have exactly the rows of that range that the snapshot's merged files
 //! have ([`stratum_catalog::Catalog::before_merges`]). Nothing that they yield is passed on until it is
 //! settled that the range is not to be read from the snapshot after all.
@@ -24,13 +27,13 @@ use futures::{
     future::try_join,
     stream::{self, BoxStream},
 };
-use stratum_model::{Entry, MINUTE, Nanos, SECOND, TimeRange, nanos};
-use stratum_plan::Sources;
+use itertools::Itertools;
+use stratum_model::{Entry, MINUTE, Nanos, SECOND, TimeRange};
+use stratum_plan::{Sources, assert_tiled};
 use stratum_summary::Resolution;
 
 use super::{
     ask::Answer,
-    cache::LINGER,
     plan::{Job, WindowPlan},
     scope::is_small,
 };
@@ -38,21 +41,32 @@ use crate::{Result, Scan, Threshold};
 
 pub(super) type Batches = BoxStream<'static, Result<RecordBatch>>;
 
-/// "The last minute" begins within this, even if its query is a little late.
-pub(super) const RECENT: Nanos = 63 * SECOND;
+/// Flushed files are held for this long: a minute, and the time that a query about it may have waited.
+pub(super) const RECENT: Nanos = 70 * SECOND;
 /// Summaries may lag by this much. Older rows that have none are of a backlog.
 const LAG_MAX: Nanos = 3 * MINUTE;
 /// Each costs a request some microseconds, however few rows it has.
 const STAND_INS_MAX: Threshold = Threshold::new(8192);
 /// A few services have a row group in each flushed file, and in about so many merged ones.
 const SCANNED_STAND_INS_MAX: Threshold = Threshold::new(32);
+/// A row of a flushed file that must be scanned costs as much as so many that the snapshot answers for, since
+/// merged files have templates and counts.
+const SCANNED_ROW_COST: f64 = 4.0;
+/// Asking blocks again costs about this much for each of their rows, in the same unit.
+const ASKED_ROW_COST: f64 = 0.125;
+const CUTS_TRIED_MAX: usize = 64;
+
+/// What the stand-ins made of a scan's times.
+pub(super) enum StandIns {
+    Answered(Answer),
+    /// They are worth asking only about these times, which are its last, and may be none.
+    OnlyFor(TimeRange),
+}
 
 impl Scan {
     /// Its partial results, if stand-ins are worth asking for some of its times.
     pub(crate) fn with_stand_ins(&self, sources: &Sources) -> Option<Batches> {
-        // What was recent when it took its snapshot is still held.
-        let waited = nanos(self.query.pin.since.elapsed().min(LINGER));
-        let now = self.query.resources.window.catalog.clock().ok()?.now - waited;
+        let now = self.query.resources.window.catalog.clock().ok()?.now;
         let filter = &self.filter;
         if filter.window.max < now - LAG_MAX
             || filter.names_ids() && !filter.seeks_plain_words()
@@ -76,28 +90,35 @@ impl Scan {
         if sources.rollups.is_none() && (counted.is_some() || !self.is_long_scan()) {
             end = end.hull(self.unsummarized_end(now));
         }
-        let mut middle = times.without(end)[0];
-        if !start.is_empty() {
-            middle = middle.without(start)[1];
-        } else if end.is_empty() {
+        if start.is_empty() && end.is_empty() {
             return None;
         }
-        if middle.is_empty() {
-            (start, end) = (TimeRange::EMPTY, times);
+        if start.hull(end).without(start)[1].without(end)[0].is_empty() {
+            (start, end) = (TimeRange::EMPTY, start.hull(end));
         }
+        Some(self.aggregate_with([start, end]))
+    }
 
-        let recent = [start, end].into_iter().filter(|it| !it.is_empty());
-        let recent = recent.map(|times| self.later(self.within(times).aggregate_stand_ins()));
-        let middle = (!middle.is_empty()).then(|| self.within(middle).read_snapshot());
-        Some(stream::select_all(recent.chain(middle)).boxed())
+    /// From stand-ins for the `recent` times, which are in order and apart, and from the snapshot for the others.
+    fn aggregate_with<const N: usize>(&self, recent: [TimeRange; N]) -> Batches {
+        let recent = Vec::from_iter(recent.into_iter().filter(|it| !it.is_empty()));
+        let mut others = vec![self.filter.window];
+        for &times in &recent {
+            others = Vec::from_iter(others.into_iter().flat_map(|it| it.without(times)));
+            others.retain(|it| !it.is_empty());
+        }
+        assert_tiled(self.filter.window, recent.iter().chain(&others).copied());
+        let ask = |times| self.later(self.within(times).aggregate_stand_ins());
+        let read = |times| self.within(times).read_snapshot();
+        stream::select_all((recent.into_iter().map(ask)).chain(others.into_iter().map(read)))
+            .boxed()
     }
 
     async fn aggregate_stand_ins(self) -> Result<Batches> {
-        let flushed = self.ask(self.flushed_files());
-        let (mut answer, Some(replaced)) = try_join(flushed, self.ask_stand_ins()).await? else {
-            return Ok(self.read_snapshot());
+        let answer = match self.ask_stand_ins(self.flushed_files()).await? {
+            StandIns::Answered(answer) => answer,
+            StandIns::OnlyFor(times) => return Ok(self.aggregate_with([times])),
         };
-        answer.append(replaced);
         self.count_as_listed(&answer);
         let left = self.read_files(answer.left, None);
         Ok(stream::iter(answer.states).map(Ok).chain(left).boxed())
@@ -114,15 +135,19 @@ impl Scan {
             .boxed()
     }
 
-    /// `times`, if they have many rows and blocks are kept of them all. Otherwise none.
+    /// Those of `times` of which blocks are kept, if they are most of them and have many rows. Otherwise none.
     pub(super) fn if_recent(&self, times: TimeRange, now: Nanos) -> TimeRange {
         let (query, mut rows) = (&self.query, 0);
+        let first = TimeRange::window(now - RECENT, SECOND).max + 1;
+        let is_most =
+            first.saturating_sub(times.min) <= times.max.min(now).saturating_sub(first).max(0);
+        let times = times.intersection(TimeRange::since(first));
         let partitions = (query.snapshot).partitions(&query.tenant, self.request.signal, times);
         let are_many = |file: &Arc<Entry>| {
             rows += file.rows;
             rows > query.resources.window.rows_min
         };
-        let is_recent = !times.is_empty() && times.min >= now - RECENT;
+        let is_recent = is_most && !times.is_empty();
         match is_recent && partitions.flat_map(|it| it.files_in(times)).any(are_many) {
             true => times,
             false => TimeRange::EMPTY,
@@ -152,28 +177,73 @@ impl Scan {
         Vec::from_iter((query.snapshot).uncovered(&query.tenant, self.request.signal, times))
     }
 
-    /// For its merged files. `None` if those are better read themselves.
-    pub(super) async fn ask_stand_ins(&self) -> Result<Option<Answer>> {
-        let (query, times) = (&self.query, self.filter.bounds());
-        let (catalog, signal) = (&query.resources.window.catalog, self.request.signal);
-        let files = catalog.before_merges(&query.snapshot, &query.tenant, signal, times);
-        let rows = |files: &[Arc<Entry>]| files.iter().map(|it| it.rows_in(times)).sum::<f64>();
-        let (all_rows, services) = (rows(&files), self.filter.services());
-        // Rows that were dated ahead may have been merged long ago.
-        let (mut merged, flushed): (Vec<_>, Vec<_>) = files.into_iter().partition(|it| it.covered);
-        if flushed.len() > STAND_INS_MAX.get() || rows(&merged) > all_rows / 4.0 {
-            return Ok(None);
+    /// About its merged files, and about some `flushed` ones of the snapshot.
+    pub(super) async fn ask_stand_ins(&self, flushed: Vec<Arc<Entry>>) -> Result<StandIns> {
+        let (query, times, counters) = (&self.query, self.filter.bounds(), &self.counters);
+        let (window, signal) = (&query.resources.window, self.request.signal);
+        let all = (window.catalog).before_merges(&query.snapshot, &query.tenant, signal, times);
+        // Rows that were dated ahead may have been merged long ago, and a stale snapshot undoes no merges.
+        let (mut merged, stand_ins): (Vec<_>, Vec<_>) =
+            all.iter().cloned().partition(|it| it.covered);
+        let too_many = (stand_ins.len() > STAND_INS_MAX.get()).then_some(TimeRange::EMPTY);
+        if let Some(times) = too_many.or_else(|| self.cut(&all, &merged)) {
+            counters.window_cuts_for_merges.add(1);
+            return Ok(StandIns::OnlyFor(times));
         }
-        let mut answer = self.ask_homes(flushed).await?;
-        let is_too_much = match &services {
-            Some(_) => answer.left.len() > SCANNED_STAND_INS_MAX.get(),
-            None => rows(&answer.left) > all_rows / 4.0,
-        };
-        if let Some(names) = services {
+        // The other homes have about the same horizon as this one.
+        if let Some(times) = self.cut(&all, &window.beyond_horizon(&stand_ins)) {
+            counters.window_cuts_at_horizon.add(1);
+            return Ok(StandIns::OnlyFor(times));
+        }
+        let (mut answer, replaced) = try_join(self.ask(flushed), self.ask_homes(stand_ins)).await?;
+        if let Some(times) = self.cut(&all, &replaced.left) {
+            counters.window_cuts_for_unbuilt.add(1);
+            return Ok(StandIns::OnlyFor(times));
+        }
+        if let Some(names) = self.filter.services() {
             merged.retain(|file| names.iter().any(|it| file.services.may_contain(it)));
         }
+        answer.append(replaced);
         answer.left.append(&mut merged);
-        Ok((!is_too_much).then_some(answer))
+        Ok(StandIns::Answered(answer))
+    }
+
+    /// The times for which `all` its stand-ins are worth asking, if those that are `left` would be scanned.
+    /// `None` if that is all its times.
+    fn cut(&self, all: &[Arc<Entry>], left: &[Arc<Entry>]) -> Option<TimeRange> {
+        let times = self.filter.window;
+        let costs_by_file = self.filter.services().is_some() && left.iter().all(|it| !it.covered);
+        let rows =
+            |files: &[Arc<Entry>], times| files.iter().map(|it| it.rows_in(times)).sum::<f64>();
+        let cost = |held: TimeRange| match costs_by_file {
+            true => {
+                let scanned = left.iter().filter(|it| it.times.overlaps(held));
+                (scanned.count() + usize::from(held != times) * SCANNED_STAND_INS_MAX.get()) as f64
+            }
+            false if held == times => SCANNED_ROW_COST * rows(left, held),
+            false => {
+                SCANNED_ROW_COST * rows(left, held)
+                    + ASKED_ROW_COST * rows(all, held)
+                    + rows(all, times.without(held)[0])
+            }
+        };
+        // Those of its timely rows.
+        let end = |file: &Arc<Entry>| {
+            (file.late.as_ref())
+                .map_or(file.times.hull(), |it| it.others)
+                .max
+        };
+        let ends = left.iter().map(|it| TimeRange::window(end(it), SECOND).max);
+        let ends = ends
+            .filter(|&it| it >= times.min)
+            .sorted_unstable()
+            .dedup()
+            .collect_vec();
+        let tried = ends.iter().rev().step_by(1 + ends.len() / CUTS_TRIED_MAX);
+        let cuts = tried.map(|&max| times.without(TimeRange::until(max))[1]);
+        let costs = [times].into_iter().chain(cuts).map(|it| (it, cost(it)));
+        let (best, _) = costs.min_by(|a, b| a.1.total_cmp(&b.1))?;
+        (best != times).then_some(best)
     }
 
     /// Counts the rows of an answer whose files no pruner has listed.
