@@ -28,7 +28,6 @@ use crate::{
     error::{QueryError, Result},
     footer_cache::FooterCache,
     repairs::Repairs,
-    window::Pin,
 };
 
 /// A recursive query may have any number of scans.
@@ -106,7 +105,6 @@ pub struct Execution {
     pub regexes: Arc<RegexBudget>,
     /// For DataFusion's operators. They charge the query's memory pool, and spill to the node's disk.
     pub(crate) operators: Arc<TaskContext>,
-    pub(crate) pin: Arc<Pin>,
     has_head_start: Arc<AtomicBool>,
     needs_every_row: Arc<AtomicBool>,
     rows_searched: Arc<AtomicU64>,
@@ -134,7 +132,6 @@ impl Execution {
             regexes: Arc::default(),
             hidden: Arc::default(),
             operators: resources.memory.context(),
-            pin: resources.window.pin(&snapshot),
             resources,
             tenant,
             snapshot,

@@ -7,13 +7,9 @@ use std::{
 
 use rand::{Rng, seq::IndexedRandom};
 use stratum_format::{Column, Fixed};
-use stratum_model::{DAY, Kind, Log, MINUTE, Origin, SECOND, Signal, Tenant, TimeRange, Value};
-use stratum_scan::Execution;
+use stratum_model::{DAY, Kind, Log, MINUTE, Origin, SECOND, Signal, TimeRange, Value};
 use stratum_store::{Store, faulty::FaultyStore};
-use tokio::{
-    task::JoinSet,
-    time::{Instant, sleep},
-};
+use tokio::{task::JoinSet, time::sleep};
 
 use super::{
     fixture::{Fixture, config},
@@ -284,31 +280,19 @@ async fn a_node_that_is_asked_about_the_newest_rows_builds_the_whole_last_minute
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_query_that_waits_keeps_the_blocks_of_its_snapshot() {
+async fn blocks_linger_for_the_queries_that_still_hold_their_files() {
     let mut fixture = flushed_logs().await;
     fixture.fan_out_with([], with_window(1 << 30));
     cost(&fixture, COUNT).await;
-    let resources = fixture.engine.resources();
-    let (bytes, deadline) = (resources.window.bytes(), Instant::now());
-    let snapshot = fixture.catalog.snapshot(None).await.unwrap();
-    let query = Execution::new(
-        resources.clone(),
-        Tenant::default(),
-        snapshot,
-        deadline,
-        None,
-    );
-
-    fixture.flush(Signal::Logs, 300, 60..61, IDS).await;
+    let resources = fixture.engine.resources().clone();
     sleep(Duration::from_secs(1)).await;
-    let with_later_file = resources.window.bytes();
+    let bytes = resources.window.bytes();
     fixture.summarizes = true;
     let files = fixture.entries(Signal::Logs, Kind::Data).await;
     fixture.merge(files, false).await;
-    sleep(Duration::from_secs(90)).await;
-    assert!((bytes..with_later_file).contains(&resources.window.bytes()));
-    drop(query);
-    sleep(Duration::from_secs(2)).await;
+    sleep(Duration::from_secs(9)).await;
+    assert_eq!(resources.window.bytes(), bytes);
+    sleep(Duration::from_secs(83)).await;
     assert_eq!(resources.window.bytes(), 0);
 }
 

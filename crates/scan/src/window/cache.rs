@@ -8,15 +8,12 @@
 //! | many, for a query that is alone | no | no |
 //! | what is beyond the horizon (`slots`) | no | no |
 
-use std::{
-    sync::{Arc, Weak},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use ahash::AHashMap;
 use parking_lot::Mutex;
-use stratum_catalog::{Catalog, Snapshot};
-use stratum_model::{Entry, Version};
+use stratum_catalog::Catalog;
+use stratum_model::Entry;
 use stratum_window::{Charge, Part, Usage};
 use tokio::{sync::Notify, time::Instant};
 
@@ -46,19 +43,12 @@ pub struct Window {
     pub(super) state: Mutex<State>,
     /// Tells the follower that a slot is due.
     pub(super) has_work: Notify,
-    pins: Mutex<Vec<Weak<Pin>>>,
 }
 
 #[derive(Default)]
 pub(super) struct State {
     pub tables: AHashMap<TableName, Table>,
     pub slots: Slots,
-}
-
-/// While a query holds it, the files of its snapshot are kept as if no time had passed, room permitting.
-pub(crate) struct Pin {
-    version: Version,
-    since: Instant,
 }
 
 impl Window {
@@ -71,7 +61,6 @@ impl Window {
             usage: Usage::default(),
             state: Mutex::default(),
             has_work: Notify::new(),
-            pins: Mutex::default(),
         }
     }
 
@@ -85,24 +74,11 @@ impl Window {
         let _dropped = std::mem::take(&mut *self.state.lock());
     }
 
-    pub(crate) fn pin(&self, snapshot: &Snapshot) -> Arc<Pin> {
-        let (version, since) = (snapshot.version(), Instant::now());
-        let pin = Arc::new(Pin { version, since });
-        self.pins.lock().push(Arc::downgrade(&pin));
-        pin
-    }
-
     /// Drops the tables and the files whose time is up.
     pub(super) fn drop_unwanted(&self) {
-        let (now, mut pins) = (Instant::now(), Vec::new());
-        (self.pins.lock()).retain(|it| it.upgrade().map(|it| pins.push(it)).is_some());
-        let is_pinned = |slot: &Slot| {
-            let began = slot.file.object.began;
-            (pins.iter()).any(|it| began < it.version && it.since < slot.kept_until)
-        };
-        let mut state = self.state.lock();
+        let (now, mut state) = (Instant::now(), self.state.lock());
         state.tables.retain(|_, table| table.age(now));
-        let _dropped = (state.slots).remove(|it| it.kept_until <= now && !is_pinned(it));
+        let _dropped = (state.slots).remove(|it| it.kept_until <= now);
         drop(state);
     }
 

@@ -32,7 +32,7 @@ mod selector;
 mod slots;
 mod table;
 
-pub(crate) use self::{ask::WindowShare, cache::Pin, gathered::Gathered};
+pub(crate) use self::{ask::WindowShare, gathered::Gathered};
 pub use self::{
     cache::Window,
     read::{FoundRow, WindowFile, WindowRead},

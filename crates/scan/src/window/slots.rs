@@ -106,7 +106,7 @@ impl Slots {
     }
 
     /// Makes slots give way to a file's `scope`, until `excess` bytes are free or will be once queries have
-    /// done with them. First go those that only a pin keeps, and then large files from the oldest on.
+    /// done with them. First go those whose time is up, and then large files from the oldest on.
     /// False if that is not enough.
     pub fn give_way(&mut self, excess: usize, file: &Entry, scope: Scope) -> bool {
         self.leaving.retain(|it| it.strong_count() > 0);
