@@ -221,6 +221,38 @@ async fn new_files_are_built_ahead_of_queries_and_dropped_when_nobody_asks() {
     assert_eq!(fixture.engine.resources().window.bytes(), 0);
 }
 
+#[tokio::test]
+async fn the_follower_goes_before_queries_however_old_they_are() {
+    let mut fixture = flushed_logs().await;
+    let config = Config {
+        cores: 1,
+        large_query_cpu: Duration::MAX,
+        ..with_window(1 << 30)
+    };
+    fixture.fan_out_with([], config);
+    cost(&fixture, COUNT).await;
+    let (resources, mut hogs) = (fixture.engine.resources(), JoinSet::new());
+    for _ in 0..10 {
+        let account = resources.scheduler.open_account();
+        account.raise_to(stratum_scan::Class::Person, Duration::from_hours(1000));
+        account.clone().spawn::<()>(&mut hogs, async move {
+            loop {
+                drop(account.cpu_permit().await);
+            }
+        });
+    }
+    let bytes = resources.window.bytes();
+    fixture.flush(Signal::Logs, 300, 60..61, IDS).await;
+    let is_built = async {
+        while resources.window.bytes() <= bytes {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(8), is_built)
+        .await
+        .expect("it starves");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_window_that_is_too_small_holds_the_newest_files_and_fetches_no_others() {
     let (mut fixture, bucket) = (new_fixture(1).await, Arc::new(FaultyStore::default()));

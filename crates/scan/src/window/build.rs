@@ -7,6 +7,7 @@ use stratum_format::{Column, Footer};
 use stratum_model::{Entry, Extent};
 use stratum_store::Reads;
 use stratum_window::{Block, Charge, Dictionaries, Part, PartBuilder};
+use tokio::sync::Semaphore;
 
 use super::scope::{Scope, is_small};
 use crate::{QueryError, Resources, Result, Threshold, cpu_scheduler::pause_if_due};
@@ -46,7 +47,8 @@ impl Built {
 }
 
 impl Build {
-    pub async fn run(self, resources: Arc<Resources>) -> Result<Arc<Built>> {
+    /// A large file takes one of the `cores` once it is fetched.
+    pub async fn run(self, resources: Arc<Resources>, cores: Arc<Semaphore>) -> Result<Arc<Built>> {
         let make_room = |bytes| {
             let room = resources.window.make_room(bytes, &self.file, self.scope);
             room.ok_or_else(QueryError::crowded)
@@ -67,6 +69,10 @@ impl Build {
         let fetched = self.fetch(&resources, &extents, Some(&built)).await?;
         let fetched = Vec::from_iter(extents.into_iter().zip(fetched));
 
+        let _core = match self.scope.is_light(&self.file) {
+            true => None,
+            false => cores.acquire().await.ok(),
+        };
         for (block, parts) in built.blocks.iter_mut().zip(&lacking) {
             for part in parts {
                 let mut builder = PartBuilder::new(block, part, &fetched);

@@ -14,6 +14,7 @@ use ahash::AHashMap;
 use parking_lot::Mutex;
 use stratum_catalog::Catalog;
 use stratum_model::Entry;
+use stratum_store::{Wait, Waits};
 use stratum_window::{Charge, Part, Usage};
 use tokio::{sync::Notify, time::Instant};
 
@@ -30,7 +31,7 @@ use crate::Threshold;
 pub(super) const LINGER: Duration = Duration::from_secs(10);
 /// So many are built in about a round trip.
 const FEW_ROWS: Threshold<u64> = Threshold::new(100_000);
-/// The follower builds so many at once. A query waits for no more, so it never waits behind a backlog.
+/// The follower builds so many at once.
 pub(super) const LIVE_ROWS_MAX: Threshold<u64> = Threshold::new(600_000);
 
 /// This node's share of the window.
@@ -109,6 +110,7 @@ impl Window {
         table: &TableName,
         parts: &Arc<[Part]>,
         files: &[(&Arc<Entry>, Scope)],
+        waits: &Arc<Waits>,
     ) -> Vec<Option<Arc<Built>>> {
         let (mut found, mut awaited) = (vec![None; files.len()], Vec::new());
         if !files.is_empty() {
@@ -130,11 +132,11 @@ impl Window {
                     rows += scope.cost(file);
                 }
             }
-            let waits = rows <= if is_followed { LIVE_ROWS_MAX } else { FEW_ROWS }.get();
-            for place in missing.into_iter().filter(|_| waits || is_followed) {
+            let are_few = rows <= if is_followed { LIVE_ROWS_MAX } else { FEW_ROWS }.get();
+            for place in missing.into_iter().filter(|_| are_few || is_followed) {
                 let (file, scope) = files[place];
                 match slots.keep(file, scope, until) {
-                    Some(slot) if waits => awaited.push((place, slot.wait_for(parts))),
+                    Some(slot) if are_few => awaited.push((place, slot.wait_for(parts))),
                     Some(slot) => _ = slot.make_due(Lane::Backfill),
                     None => {}
                 }
@@ -142,7 +144,7 @@ impl Window {
             }
         }
         for (place, built) in awaited {
-            found[place] = built.await.ok();
+            found[place] = waits.time(Wait::Window, built).await.ok();
         }
         found
     }

@@ -1,7 +1,9 @@
 //! The follower, which alone builds blocks: those of new files as the change feed brings them, those of the
 //! last minute that it has missed, and those that queries have found missing.
 //!
-//! If it falls behind, it goes on with the newest files, and queries scan those that it has yet to build.
+//! Its work follows the rate of writes, and not the number of queries, and whatever it has not built costs every
+//! query a scan. So it goes before them all, on up to three quarters of the cores. If it falls behind even so, it
+//! goes on with the files that are awaited, and then with the newest.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -9,6 +11,7 @@ use futures::join;
 use stratum_catalog::Snapshot;
 use stratum_model::{Entry, Nanos, TimeRange, nanos};
 use tokio::{
+    sync::Semaphore,
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
@@ -22,7 +25,7 @@ use super::{
     slots::Lane,
     table::{Table, TableName},
 };
-use crate::{QueryError, Resources, Threshold};
+use crate::{Class, QueryError, Resources, Threshold};
 
 /// Each node spends some 4% of a core and 100 MB on so many.
 const COPIED_LATE_ROWS_MAX: Threshold<u64> = Threshold::new(600_000);
@@ -33,8 +36,6 @@ const LIVE_FILES_MAX: usize = 256;
 const PAUSE: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 
-/// Builds that nobody waits for rank with the queries that need this much CPU time.
-const BACKFILL_RANK: Duration = Duration::from_millis(300);
 /// Listing the last minute's flushed files takes some milliseconds.
 const STAND_INS_LISTED_EVERY: Duration = Duration::from_secs(2);
 
@@ -149,11 +150,13 @@ async fn watch_stand_ins(resources: &Resources) {
 
 async fn build_due(resources: &Arc<Resources>) {
     let (mut lanes, mut building) = (<[InFlight; 2]>::default(), JoinSet::new());
+    let cores = Arc::new(Semaphore::new(resources.cores - resources.cores / 4));
     loop {
         for (lane, build) in take_due(resources, &mut lanes) {
             let (resources, rows) = (resources.clone(), build.scope.cost(&build.file));
+            let cores = cores.clone();
             building.spawn(async move {
-                run(build, lane, resources).await;
+                run(build, resources, cores).await;
                 (lane, rows)
             });
         }
@@ -177,7 +180,7 @@ fn take_due(resources: &Resources, lanes: &mut [InFlight; 2]) -> Vec<(Lane, Buil
         let has_room = match lane {
             _ if in_flight.rows > rows_max => false,
             Lane::Live => in_flight.files < LIVE_FILES_MAX,
-            Lane::Backfill => in_flight.files < 2 * resources.cores,
+            Lane::Backfill => in_flight.files < resources.cores.div_ceil(2),
         };
         if !has_room {
             continue;
@@ -203,17 +206,11 @@ fn take_due(resources: &Resources, lanes: &mut [InFlight; 2]) -> Vec<(Lane, Buil
     builds
 }
 
-/// It is ranked as a query of its own, and neither its memory nor its panic is any waiter's.
-async fn run(build: Build, lane: Lane, resources: Arc<Resources>) {
-    let (file, scope, account) = (
-        build.file.clone(),
-        build.scope,
-        resources.scheduler.open_account(),
-    );
-    if lane == Lane::Backfill {
-        account.rank_as(BACKFILL_RANK);
-    }
-    let built = account.run(build.run(resources.clone())).await;
+/// It has an account of its own, so neither its memory nor its panic is any waiter's.
+async fn run(build: Build, resources: Arc<Resources>, cores: Arc<Semaphore>) {
+    let (file, scope) = (build.file.clone(), build.scope);
+    let account = resources.scheduler.open_account_as(Class::Upkeep);
+    let built = account.run(build.run(resources.clone(), cores)).await;
     let outcome = match built {
         Ok(_) => "built",
         Err(QueryError::Overloaded(_)) => "no_room",

@@ -40,9 +40,10 @@ impl Scan {
         let seeks_ids = filter.seeks_ids() && !filter.seeks_plain_words();
         let (by_ids, mut others): (Vec<_>, Vec<_>) =
             (0..files.len()).partition(|&it| only_prunes || seeks_ids && light(it).is_none());
+        let waits = &self.query.account.waits;
         let filters = [Part::IdFilters].into();
         let found = window
-            .get(&table, &filters, &scoped(&by_ids, Scope::Ids))
+            .get(&table, &filters, &scoped(&by_ids, Scope::Ids), waits)
             .await;
         for (place, built) in by_ids.into_iter().zip(found) {
             let candidates = built.as_ref().map(|it| (it, may_match(place, it)));
@@ -57,7 +58,7 @@ impl Scan {
 
         let parts = plan.parts[..].into();
         let found = window
-            .get(&table, &parts, &scoped(&others, Scope::All))
+            .get(&table, &parts, &scoped(&others, Scope::All), waits)
             .await;
         for (place, built) in others.into_iter().zip(found) {
             let has_parts = |block: &Arc<Block>| parts.iter().all(|it| block.has(it));

@@ -93,14 +93,15 @@ impl Slots {
         removed.map(|(_, slot)| slot).collect()
     }
 
-    /// Those that are due, in the order in which they are to be built: what a query waits for, late rows, and
-    /// then the newest.
+    /// Those that are due, in the order in which they are to be built: late rows, which nearly every query needs,
+    /// then what queries wait for from the oldest on, and then the others from the newest on.
     pub fn due(&mut self) -> Vec<(Lane, &mut Slot)> {
         let waiting = self.iter().filter(|it| !it.is_building);
         let mut due = Vec::from_iter(waiting.filter_map(|it| Some((it.due?, it))));
         due.sort_unstable_by_key(|(lane, it)| {
-            let (is_awaited, is_light) = (!it.waiters.is_empty(), it.scope.is_light(&it.file));
-            Reverse((*lane, is_awaited, is_light, it.file.object.began))
+            let began = it.file.object.began;
+            let awaited = (!it.waiters.is_empty()).then_some(Reverse(began));
+            Reverse((*lane, it.scope.is_light(&it.file), awaited, began))
         });
         due
     }
