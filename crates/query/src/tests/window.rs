@@ -254,6 +254,20 @@ async fn the_follower_goes_before_queries_however_old_they_are() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_crowd_that_meets_an_empty_window_scans_only_a_few_times() {
+    let mut fixture = new_fixture(1).await;
+    for minute in 0..2 {
+        (fixture.flush(Signal::Logs, 60_000, minute..minute + 1, IDS)).await;
+    }
+    fixture.fan_out_with([], with_window(1 << 30));
+    let count = |number| COUNT.replace("WHERE", &format!("WHERE host <> 'h{number}' AND"));
+    let queries = Vec::from_iter((0..20).map(count));
+    let costs = futures::future::join_all(queries.iter().map(|it| cost(&fixture, it))).await;
+    let scans = costs.iter().filter(|it| it.0 == 0).count();
+    assert!((1..10).contains(&scans), "{costs:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_window_that_is_too_small_holds_the_newest_files_and_fetches_no_others() {
     let (mut fixture, bucket) = (new_fixture(1).await, Arc::new(FaultyStore::default()));
     let store = Store::from_object_store(bucket.clone());

@@ -4,8 +4,9 @@
 //! | what a query lacks | it waits for the follower | the follower builds it anyway |
 //! |---|---|---|
 //! | few rows, such as the newest files' | yes | yes |
-//! | many, while queries keep asking | no: it scans them | yes, a few files at a time |
-//! | many, for a query that is alone | no | no |
+//! | what several queries have wanted before it, as when a crowd meets an empty window | yes | yes |
+//! | many other rows, while queries keep asking | no: it scans them | yes, a few files at a time |
+//! | many other rows, for a query that is alone | no | no |
 //! | what is beyond the horizon (`slots`) | no | no |
 
 use std::{sync::Arc, time::Duration};
@@ -31,6 +32,8 @@ use crate::Threshold;
 pub(super) const LINGER: Duration = Duration::from_secs(10);
 /// So many are built in about a round trip.
 const FEW_ROWS: Threshold<u64> = Threshold::new(100_000);
+/// Building a file costs about as much as scanning it so many times. So those who want it after that wait for it.
+const SCANS_PER_BUILD: u32 = 6;
 /// The follower builds so many at once.
 pub(super) const LIVE_ROWS_MAX: Threshold<u64> = Threshold::new(600_000);
 
@@ -127,18 +130,23 @@ impl Window {
                 };
                 found[place] =
                     held(scope).or_else(|| (scope == Scope::Late).then(|| held(Scope::All))?);
-                if found[place].is_none() && !slots.is_beyond_horizon(file, scope) {
-                    missing.push(place);
-                    rows += scope.cost(file);
+                if found[place].is_none()
+                    && let Some(slot) = slots.keep(file, scope, until)
+                {
+                    slot.misses = slot.misses.saturating_add(1);
+                    let is_popular = slot.misses > SCANS_PER_BUILD;
+                    rows += if is_popular { 0 } else { scope.cost(file) };
+                    missing.push((place, is_popular));
                 }
             }
             let are_few = rows <= if is_followed { LIVE_ROWS_MAX } else { FEW_ROWS }.get();
-            for place in missing.into_iter().filter(|_| are_few || is_followed) {
+            for (place, is_popular) in missing {
                 let (file, scope) = files[place];
-                match slots.keep(file, scope, until) {
-                    Some(slot) if are_few => awaited.push((place, slot.wait_for(parts))),
-                    Some(slot) => _ = slot.make_due(Lane::Backfill),
-                    None => {}
+                let slot = slots.get(file, scope).expect("it was just kept");
+                match are_few || is_popular {
+                    true => awaited.push((place, slot.wait_for(parts))),
+                    false if is_followed => _ = slot.make_due(Lane::Backfill),
+                    false => continue,
                 }
                 self.has_work.notify_one();
             }
@@ -173,8 +181,9 @@ impl State {
         let large = files.iter().find(|(file, scope)| !scope.is_light(file));
         let large = large.map(|&(_, scope)| scope);
         if table.note(parts, large) {
-            let is_own =
-                |it: &&mut Slot| (&it.file.object.tenant, it.file.signal) == (&name.0, name.1);
+            let is_own = |it: &&mut Slot| {
+                (&it.file.object.tenant, it.file.signal) == (&name.0, name.1) && !it.is_new()
+            };
             (self.slots.iter().filter(is_own)).for_each(|it| _ = it.make_due(Lane::Backfill));
         }
         large.is_none_or(|scope| table.follows(scope))

@@ -36,6 +36,8 @@ pub(super) struct Slot {
     pub scope: Scope,
     pub built: Option<Arc<Built>>,
     pub kept_until: Instant,
+    /// How many times a query has found it lacking.
+    pub misses: u32,
     /// Whether it may lack a part.
     due: Option<Lane>,
     is_building: bool,
@@ -77,6 +79,7 @@ impl Slots {
             scope,
             built: None,
             kept_until: until,
+            misses: 0,
             due: None,
             is_building: false,
             failed_at: None,
