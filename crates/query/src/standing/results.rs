@@ -14,7 +14,7 @@ use stratum_plan::{
     standing::{Basis, PERIOD, Shape, TopUp},
 };
 use stratum_scan::{AggregateCache, Cached, Counters, Execution, Resources, Result};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 use super::{
     key::{Asked, Key, unfinished},
@@ -26,6 +26,8 @@ use crate::visible::{self, PartialResults};
 const VERSIONS_MAX: usize = 4;
 /// So many files are one narrow round of GETs, which is the least that a fresh run is likely to take.
 const FEW_FILES: usize = 16;
+/// If the first asker gives up, or has a later version than its waiters, one of them works for the others.
+const WORKERS_AWAITED_MAX: usize = 2;
 /// Finding out again may cost a request much of its work twice.
 const BULKY_FOR: Duration = Duration::from_mins(10);
 
@@ -155,13 +157,18 @@ impl Results {
         request: &ScanRequest,
         counters: &Arc<Counters>,
     ) -> Result<PartialResults> {
-        let (mut found, mut _turn) = (self.find(query, asked, request)?, None);
-        if found.is_none() {
-            let start = TimeRange::window(asked.wanted.times.min, PERIOD).min;
-            let turn = (self.cache()).turn(Digest::of((asked.key.digest, start)), &query.account);
-            // The first asker may have more time than this one, and need it.
-            let patience = query.deadline.saturating_duration_since(Instant::now()) / 4;
-            _turn = timeout(patience, turn).await.ok();
+        let (mut found, mut turn) = (self.find(query, asked, request)?, None);
+        let start = TimeRange::window(asked.wanted.times.min, PERIOD).min;
+        for _ in 0..WORKERS_AWAITED_MAX {
+            if found.is_some() || turn.is_some() || !self.stands(&asked.key) {
+                break;
+            }
+            let key = Digest::of((asked.key.digest, start));
+            // A partial answer needs time to learn which files the bucket does not deliver.
+            let (now, end) = (Instant::now(), query.deadline);
+            let give_up = query.partial_at.map_or(end, |_| now + (end - now) / 4);
+            let wait = timeout_at(give_up, self.cache().long_turn(key, &query.account));
+            turn = wait.await.ok().flatten();
             found = self.find(query, asked, request)?;
         }
         let (mut batches, new) = match found {

@@ -4,19 +4,16 @@
 //! A dashboard that refreshes, or that 200 people open, reads only the rows that nobody has
 //! aggregated yet.
 
-use std::{
-    any::Any,
-    collections::HashMap,
-    sync::{Arc, Weak},
-    time::Duration,
-};
+use std::{any::Any, collections::HashMap, sync::Arc, time::Duration};
 
 use arrow::array::{Array, RecordBatch};
 use foyer::{Cache, CacheBuilder, S3FifoConfig};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use stratum_model::Digest;
-use tokio::{sync::OwnedMutexGuard, time::timeout};
+use stratum_store::Wait;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use crate::{Account, Result, Scan};
 
@@ -26,28 +23,26 @@ const SHARDS: usize = 4;
 /// How often a query that waits for another asks whether that has turned out large.
 const LOOK_PERIOD: Duration = Duration::from_millis(50);
 
-/// A key, and whether its query is large.
-type Work = (Digest, bool);
-
-/// The query that is working out a key's states, and the lock that it holds meanwhile.
+/// The query that is working out a key's states.
 struct Worker {
     account: Arc<Account>,
-    lock: Arc<tokio::sync::Mutex<()>>,
+    ended: CancellationToken,
 }
 
 /// Others wait for the work on a key until this is dropped.
-pub struct Turn {
-    _lock: OwnedMutexGuard<()>,
-    /// They find the lock only as long as this lives.
-    _worker: Arc<Worker>,
+pub struct Turn<'a> {
+    cache: &'a AggregateCache,
+    key: Digest,
+    worker: Arc<Worker>,
 }
 
-impl Worker {
-    fn try_turn(self: &Arc<Self>) -> Option<Turn> {
-        Some(Turn {
-            _lock: self.lock.clone().try_lock_owned().ok()?,
-            _worker: self.clone(),
-        })
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let mut working = self.cache.working.lock();
+        if (working.get(&self.key)).is_some_and(|it| Arc::ptr_eq(it, &self.worker)) {
+            working.remove(&self.key);
+        }
+        self.worker.ended.cancel();
     }
 }
 
@@ -92,8 +87,7 @@ pub struct AggregateCache {
     states: Cache<Digest, Kept>,
     /// A larger batch has hardly been aggregated, and would push out many that have.
     batch_bytes_max: usize,
-    /// Held by whoever is working out the states of a key, so that others of its size wait for them.
-    working: Mutex<HashMap<Work, Weak<Worker>>>,
+    working: Mutex<HashMap<Digest, Arc<Worker>>>,
 }
 
 impl AggregateCache {
@@ -145,26 +139,52 @@ impl AggregateCache {
     }
 
     /// Waits for whoever is working out the same key, or else has later ones wait until the result is dropped.
-    /// If the first fails, or its states are not kept, the others all go ahead at once. A small query does
-    /// not wait for a large one, which may not get the processor for long.
-    pub async fn turn(&self, key: Digest, account: &Arc<Account>) -> Option<Turn> {
-        let worker = self.worker_of((key, account.is_large()), account);
-        let first = worker.try_turn();
-        while first.is_none()
-            && worker.account.is_large() <= account.is_large()
-            && timeout(LOOK_PERIOD, worker.lock.lock()).await.is_err()
-        {}
-        first
+    /// The worker runs at the priority of its most urgent waiter. If it fails, or its states are not kept, the others
+    /// all go ahead at once. A large worker may not get the processor for long, so one small waiter takes its place.
+    pub async fn turn(&self, key: Digest, account: &Arc<Account>) -> Option<Turn<'_>> {
+        let is_worth_waiting_for = |worker: &Account| worker.is_large() <= account.is_large();
+        self.turn_unless(key, account, is_worth_waiting_for).await
     }
 
     /// As [`Self::turn`], for so much work that it may be what makes a query large. Any query waits for any other.
-    pub(super) async fn long_turn(&self, key: Digest, account: &Arc<Account>) -> Option<Turn> {
-        let worker = self.worker_of((key, true), account);
-        let first = worker.try_turn();
-        if first.is_none() {
-            drop(worker.lock.lock().await);
+    pub async fn long_turn(&self, key: Digest, account: &Arc<Account>) -> Option<Turn<'_>> {
+        self.turn_unless(key, account, |_| true).await
+    }
+
+    async fn turn_unless(
+        &self,
+        key: Digest,
+        account: &Arc<Account>,
+        is_worth_waiting_for: impl Fn(&Account) -> bool,
+    ) -> Option<Turn<'_>> {
+        loop {
+            let worker = {
+                let mut working = self.working.lock();
+                match working
+                    .get(&key)
+                    .filter(|it| is_worth_waiting_for(&it.account))
+                {
+                    Some(worker) => worker.clone(),
+                    None => {
+                        let (account, ended) = (account.clone(), CancellationToken::new());
+                        let worker = Arc::new(Worker { account, ended });
+                        working.insert(key, worker.clone());
+                        return Some(Turn {
+                            cache: self,
+                            key,
+                            worker,
+                        });
+                    }
+                }
+            };
+            let _waiting = account.waits.begin(Wait::Shared);
+            while is_worth_waiting_for(&worker.account) {
+                worker.account.inherit(account);
+                if timeout(LOOK_PERIOD, worker.ended.cancelled()).await.is_ok() {
+                    return None;
+                }
+            }
         }
-        first
     }
 
     /// Anything larger is not kept.
@@ -191,25 +211,6 @@ impl AggregateCache {
             self.states.insert(key, (Box::new(states.clone()), bytes));
         }
         Ok(states)
-    }
-
-    fn worker_of(&self, key: Work, account: &Arc<Account>) -> Arc<Worker> {
-        let mut working = self.working.lock();
-        if let Some(worker) = working.get(&key).and_then(Weak::upgrade) {
-            return worker;
-        }
-        // Sweeping only when the map is full keeps it in proportion to the work in flight.
-        if working.len() == working.capacity() {
-            working.retain(|_, worker| worker.strong_count() > 0);
-            let in_flight = working.len();
-            working.reserve(in_flight);
-        }
-        let worker = Arc::new(Worker {
-            account: account.clone(),
-            lock: Arc::default(),
-        });
-        working.insert(key, Arc::downgrade(&worker));
-        worker
     }
 }
 
@@ -256,5 +257,27 @@ mod tests {
         };
         let answers = join_all([1, 2, 3].map(ask)).await;
         assert_eq!(answers, [(1, false), (1, true), (1, true)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_worker_runs_as_its_waiters_would_and_only_one_replaces_it() {
+        let (cache, key) = (AggregateCache::new(1 << 20).unwrap(), Digest::of(0));
+        let scheduler = CpuScheduler::new(1, Duration::from_secs(100), None, Governor::unlimited());
+        let worker = scheduler.open_account();
+        let _first = cache.turn(key, &worker).await.unwrap();
+        let wait = async |_| {
+            let account = scheduler.open_account();
+            account.raise_to(account.class(), Duration::from_mins(1));
+            let turn = cache.turn(key, &account).await;
+            tokio::time::sleep(10 * LOOK_PERIOD).await;
+            turn.is_some()
+        };
+        let turn_large = async {
+            tokio::time::sleep(LOOK_PERIOD / 2).await;
+            assert!(worker.age() >= Duration::from_mins(1));
+            worker.allow_only(Duration::ZERO);
+        };
+        let (turns, ()) = tokio::join!(join_all((0..5).map(wait)), turn_large);
+        assert_eq!(turns.into_iter().filter(|&it| it).count(), 1);
     }
 }
