@@ -117,7 +117,8 @@ impl Window {
     ) -> Vec<Option<Arc<Built>>> {
         let (mut found, mut awaited) = (vec![None; files.len()], Vec::new());
         if !files.is_empty() {
-            let until = Instant::now() + LINGER;
+            let now = Instant::now();
+            let until = now + LINGER;
             let mut state = self.state.lock();
             let is_followed = state.note(table, parts, files, &self.usage);
             let slots = &mut state.slots;
@@ -144,7 +145,7 @@ impl Window {
                 let (file, scope) = files[place];
                 let slot = slots.get(file, scope).expect("it was just kept");
                 match are_few || is_popular {
-                    true => awaited.push((place, slot.wait_for(parts))),
+                    true => awaited.push((place, slot.wait_for(parts, now))),
                     false if is_followed => _ = slot.make_due(Lane::Backfill),
                     false => continue,
                 }

@@ -53,7 +53,8 @@ pub(super) enum Lane {
     Live,
 }
 
-type Waiter = (Arc<[Part]>, oneshot::Sender<Arc<Built>>);
+/// The parts that it needs, where to send their blocks, and when it came.
+type Waiter = (Arc<[Part]>, oneshot::Sender<Arc<Built>>, Instant);
 
 impl Slots {
     pub fn get(&mut self, file: &Entry, scope: Scope) -> Option<&mut Slot> {
@@ -97,13 +98,13 @@ impl Slots {
     }
 
     /// Those that are due, in the order in which they are to be built: late rows, which nearly every query needs,
-    /// then what queries wait for from the oldest on, and then the others from the newest on.
+    /// then what has been awaited longest. Otherwise the newest go first, since they would push the others out.
     pub fn due(&mut self) -> Vec<(Lane, &mut Slot)> {
         let waiting = self.iter().filter(|it| !it.is_building);
         let mut due = Vec::from_iter(waiting.filter_map(|it| Some((it.due?, it))));
         due.sort_unstable_by_key(|(lane, it)| {
             let began = it.file.object.began;
-            let awaited = (!it.waiters.is_empty()).then_some(Reverse(began));
+            let awaited = it.waiters.first().map(|it| Reverse(it.2));
             Reverse((*lane, it.scope.is_light(&it.file), awaited, began))
         });
         due
@@ -162,10 +163,10 @@ impl Slot {
     }
 
     /// The receiver gets its blocks once they have `parts`, or nothing if they cannot be built.
-    pub fn wait_for(&mut self, parts: &Arc<[Part]>) -> oneshot::Receiver<Arc<Built>> {
+    pub fn wait_for(&mut self, parts: &Arc<[Part]>, now: Instant) -> oneshot::Receiver<Arc<Built>> {
         let (sender, receiver) = oneshot::channel();
         if self.make_due(Lane::Live) {
-            self.waiters.push((parts.clone(), sender));
+            self.waiters.push((parts.clone(), sender, now));
         }
         receiver
     }
@@ -184,7 +185,7 @@ impl Slot {
             (self.due, self.failed_at) = (None, Some(Instant::now()));
             return self.waiters.clear();
         };
-        for (_, waiter) in self.waiters.extract_if(.., |it| built.has(&it.0)) {
+        for (_, waiter, _) in self.waiters.extract_if(.., |it| built.has(&it.0)) {
             let _ = waiter.send(built.clone());
         }
         self.due = (self.due).max((!self.waiters.is_empty()).then_some(Lane::Live));
