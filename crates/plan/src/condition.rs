@@ -6,7 +6,7 @@
 
 use std::{collections::HashMap, ops::RangeInclusive};
 
-use stratum_format::{AttributeMap, Column, Fixed, Key, KeyClass};
+use stratum_format::{AttributeMap, Column, Fixed, Key, KeyClass, Severity};
 use stratum_model::{TimeRange, TraceId, token::is_token_byte};
 
 use crate::{Comparison, Extraction, Literal, MemberTest, Pattern, Postings, Predicate, Scalar};
@@ -26,6 +26,7 @@ pub enum Fact {
     Time(TimeRange),
     Duration(RangeInclusive<i64>),
     Service(String),
+    Severity(Severity),
     NotNull(Column),
     Key(Key),
 }
@@ -161,6 +162,10 @@ impl Condition {
                     Self::Is(Fact::NotNull(column)),
                 ])
             }
+            Column::Fixed(Fixed::Level | Fixed::Status) => Self::All(vec![
+                Self::Is(Fact::Severity(Severity::of(value.as_bytes()))),
+                Self::not_null(column),
+            ]),
             // A long name looks like an id, but is on many rows, which counts tell sooner.
             Column::Fixed(Fixed::Name) => Self::not_null(column),
             _ => Self::holds(column, value),

@@ -191,8 +191,18 @@ impl Filter {
             .may_hold(&|fact| !matches!(fact, Fact::Time(range) if !times.overlaps(*range)))
     }
 
-    pub(crate) fn may_match_group(&self, footer: &Footer, group: usize) -> bool {
-        self.may_match_group_with(footer, group, |_| true)
+    /// The severities that can pass in a row group. In `status = 'ERROR' OR error = 'true'` those are only errors,
+    /// if the row group lacks that attribute.
+    pub(crate) fn severities_in(&self, footer: &Footer, group: usize) -> Severities {
+        let passes = |severities| self.may_match_rows(footer, group, severities, |_| true);
+        if passes(Severities::default()) {
+            return self.severities;
+        }
+        let each = self
+            .severities
+            .iter()
+            .map(|it| Severities::default().with(it));
+        Severities(each.filter(|&it| passes(it)).map(|it| it.0).sum())
     }
 
     /// By a row group's footer and its bloom filter, which is `None` if it would be empty.
@@ -211,7 +221,17 @@ impl Filter {
     pub(crate) fn may_match_group_with(
         &self,
         footer: &Footer,
+        group: usize,
+        may_have: impl Fn(Key) -> bool,
+    ) -> bool {
+        self.may_match_rows(footer, group, self.severities, may_have)
+    }
+
+    fn may_match_rows(
+        &self,
+        footer: &Footer,
         index: usize,
+        severities: Severities,
         may_have: impl Fn(Key) -> bool,
     ) -> bool {
         let group = &footer.groups()[index];
@@ -222,6 +242,7 @@ impl Filter {
             }),
             Fact::NotNull(column) => footer.may_have(index, column),
             Fact::Key(key) => may_have(*key),
+            Fact::Severity(severity) => severities.meets(Severities::default().with(*severity)),
             Fact::Service(_) => true,
         })
     }

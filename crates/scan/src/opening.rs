@@ -207,12 +207,14 @@ impl Opening {
 
         let of_group = |segments: &[(usize, Segment, &[TimeRange], Bound)]| {
             let group = segments[0].0;
+            let passing = filter.severities_in(footer, group);
+            let segments = segments.iter().filter(|it| it.1.severities.meets(passing));
             let times = segments
-                .iter()
+                .clone()
                 .fold(TimeRange::EMPTY, |times, (_, segment, ..)| {
                     times.hull(segment.times)
                 });
-            let bound = segments.iter().map(|it| it.3).reduce(Bound::with)?;
+            let bound = segments.clone().map(|it| it.3).reduce(Bound::with)?;
             // Where rows are ordered by time, their times are read anyway.
             let is_by_time = scan.top.is_some_and(|it| it.column() == Fixed::Time);
             let mut wanted = common(
@@ -222,7 +224,7 @@ impl Opening {
             // Only an id's postings are narrow enough to be worth reading the times for.
             if self.has_found_ids {
                 let mut seen = segments
-                    .iter()
+                    .clone()
                     .flat_map(|(_, _, ranges, _)| common(&[times], ranges))
                     .collect();
                 join_overlaps(&mut seen);
@@ -238,13 +240,13 @@ impl Opening {
                     Err((a, b))
                 }
             };
-            (!is_in_gap && filter.may_match_group(footer, group)).then(|| Candidate {
+            (!is_in_gap).then(|| Candidate {
                 file: file.clone(),
                 opened: Opened::Here(footer.clone()),
                 durations: footer.groups()[group].durations.clone(),
                 group,
                 rows: segments
-                    .iter()
+                    .clone()
                     .map(|(_, segment, ..)| segment.rows.clone())
                     .coalesce(join)
                     .collect(),
@@ -252,7 +254,7 @@ impl Opening {
                 windows: wanted,
                 longest: bound.longest,
                 has_other_severities: segments
-                    .iter()
+                    .clone()
                     .any(|(_, segment, ..)| !segment.severities.is_within(filter.severities)),
             })
         };
