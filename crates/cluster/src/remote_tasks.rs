@@ -144,6 +144,7 @@ impl RemoteTasks {
             window_files,
             segments,
             openings,
+            probes,
             whole_spans,
         } = task;
         let resources = self.resources.clone();
@@ -173,6 +174,14 @@ impl RemoteTasks {
             if let Some(segments) = segments {
                 return Ok(Done {
                     sums: Some(scan.sum_segments(&segments, REPLY_BYTES_MAX).await?),
+                    counters: scan.counters.counts(),
+                    ..Done::default()
+                });
+            }
+            if !probes.is_empty() {
+                let probed = scan.probe_for_peer(&probes).await?;
+                return Ok(Done {
+                    probed: probed.into_iter().map(|hits| (hits,)).collect(),
                     counters: scan.counters.counts(),
                     ..Done::default()
                 });

@@ -12,8 +12,8 @@ use datafusion::execution::memory_pool::MemoryReservation;
 use futures::future::try_join_all;
 use stratum_model::{Entry, ObjectName, Threshold};
 use stratum_scan::{
-    Cluster, Declined, GroupRows, Morsel, Opening, Result, Scan, Scatter, SegmentSums, SegmentTask,
-    WindowFile,
+    Cluster, Declined, GroupRows, Hits, Morsel, Opening, Probe, Result, Scan, Scatter, SegmentSums,
+    SegmentTask, WindowFile,
 };
 use tokio::{
     sync::{OnceCell, mpsc},
@@ -125,6 +125,21 @@ impl Cluster for QueryPeers {
 
     fn home_of(&self, file: &ObjectName) -> Option<Arc<str>> {
         self.living_home_of(file)
+    }
+
+    async fn probe_at(
+        &self,
+        home: &str,
+        scan: &Scan,
+        probes: Vec<Probe>,
+    ) -> Option<Vec<Option<Hits>>> {
+        let count = probes.len();
+        let task = Task {
+            probes,
+            ..Task::empty(&scan.query, scan.request.encode().into())
+        };
+        let done = self.ask(home, &task, scan, self.timeout).await.ok()?;
+        (done.probed.len() == count).then(|| done.probed.into_iter().map(|it| it.0).collect())
     }
 
     async fn open_at(

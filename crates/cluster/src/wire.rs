@@ -11,8 +11,8 @@ use bytes::Bytes;
 use stratum_catalog::Revision;
 use stratum_model::{ObjectName, Tenant, Version};
 use stratum_scan::{
-    Account, Class, Execution, FoundRow, GroupRows, Opening, QueryError, Result, SegmentSums,
-    SegmentTask, Split, WindowFile,
+    Account, Class, Execution, FoundRow, GroupRows, Hits, Opening, Probe, QueryError, Result,
+    SegmentSums, SegmentTask, Split, WindowFile,
 };
 use stratum_store::Spent;
 use stratum_wire::{message, oneof};
@@ -48,13 +48,15 @@ pub struct Task {
     pub segments: Option<Arc<SegmentTask>>,
     /// Or else files, which it is to open.
     pub openings: Vec<Opening>,
+    /// Or else probes of the index, which it is to make.
+    pub probes: Vec<Probe>,
     /// Whether the splits or openings are of a scan that yields whole spans.
     pub whole_spans: bool,
     /// Or else the snapshot in which it is to run the whole request.
     pub snapshot: Option<PeerSnapshot>,
 }
 // Number 21 is retired.
-message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_left, 6 splits, 7 query_cpu, 20 query_age, 71 allowance, 72 is_background, 8 window_files, 30 segments, 40 openings, 41 whole_spans, 70 snapshot });
+message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_left, 6 splits, 7 query_cpu, 20 query_age, 71 allowance, 72 is_background, 8 window_files, 30 segments, 40 openings, 41 whole_spans, 50 probes, 70 snapshot });
 
 /// See [`stratum_catalog::Catalog::snapshot_of_peer`].
 #[derive(Clone, Copy)]
@@ -82,6 +84,7 @@ impl Task {
             window_files: Vec::new(),
             segments: None,
             openings: Vec::new(),
+            probes: Vec::new(),
             whole_spans: false,
             snapshot: None,
         }
@@ -136,10 +139,12 @@ pub struct Done {
     pub sums: Option<SegmentSums>,
     /// For each opening, the row groups that may match.
     pub opened: Vec<(Vec<GroupRows>,)>,
+    /// For each probe, what it found.
+    pub probed: Vec<(Option<Hits>,)>,
     /// Its one yield is that of the whole request. Otherwise the node keeps no results of it.
     pub is_whole: bool,
 }
-message!(Done { 1 yields, 2 scores, 3 files_read, 4 counters, 5 found, 6 left, 30 sums, 40 opened, 70 is_whole });
+message!(Done { 1 yields, 2 scores, 3 files_read, 4 counters, 5 found, 6 left, 30 sums, 40 opened, 50 probed, 70 is_whole });
 
 /// Why a peer did not read a task.
 #[derive(Debug)]

@@ -21,6 +21,7 @@ use crate::{
 /// A hash, whose two lowest bits say what of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Key(pub(crate) u64);
+stratum_wire::newtype!(Key(u64));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeyClass {

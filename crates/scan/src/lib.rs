@@ -85,7 +85,7 @@ pub use self::{
     footer_cache::FooterCache,
     interrupt::{Interrupt, InterruptOnDrop},
     kept_footers::KeptFooters,
-    look_up::open_trace_filters,
+    look_up::{Hits, Probe, open_trace_filters},
     memory_pool::{QueryMemory, SPILL_BYTES_MAX},
     morsel::{Morsel, Step},
     opening::Opening,

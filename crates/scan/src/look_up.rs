@@ -1,15 +1,20 @@
 //! Finds keys in the id index: one round of reads, in all of its objects at once.
 
 mod in_object;
+mod probes;
 
 use std::{collections::HashMap, sync::Arc};
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use stratum_format::{Key, KeyClass};
 use stratum_model::{Entry, Kind, Part, Signal, TimeRanges};
 use stratum_plan::Postings;
 
-use self::in_object::in_object;
+pub use self::probes::{Hits, Probe};
+use self::{
+    in_object::{in_object, keys_in},
+    probes::{is_probed, probe_on_peers},
+};
 use crate::{Execution, Result, Scan};
 
 const OBJECTS_AT_ONCE_MAX: usize = 1024;
@@ -77,10 +82,13 @@ async fn in_objects(
         scan.query.resources.repairs.report_outdated(outdated);
     }
     let at_once = (OBJECTS_AT_ONCE_MAX * entries.len() / in_all.max(1)).max(1);
-    let mut outcomes = stream::iter(entries)
-        .map(search)
-        .buffer_unordered(at_once)
-        .boxed();
+    let search_all = |all: Vec<_>| stream::iter(all).map(search).buffer_unordered(at_once);
+    let probed = Vec::from_iter(entries.extract_if(.., |it| is_probed(it, &keys_in(it, keys))));
+    let of_probed = async {
+        probe_on_peers(scan, &probed, keys).await;
+        search_all(probed.clone())
+    };
+    let mut outcomes = stream::select(search_all(entries), of_probed.flatten_stream()).boxed();
 
     let mut hits: HashMap<Key, Vec<_>> = keys.iter().map(|&key| (key, Vec::new())).collect();
     let mut unreached = Vec::new();

@@ -11,8 +11,8 @@ use stratum_model::{Entry, ObjectName};
 use tokio::sync::mpsc;
 
 use crate::{
-    GroupRows, Morsel, Opening, QueryError, Reducer, Result, Scan, SegmentSums, SegmentTask, Step,
-    WindowFile, WindowRead, candidate::Sizes, top_k::TopK,
+    GroupRows, Hits, Morsel, Opening, Probe, QueryError, Reducer, Result, Scan, SegmentSums,
+    SegmentTask, Step, WindowFile, WindowRead, candidate::Sizes, top_k::TopK,
 };
 
 /// The other query nodes, as a scan sees them.
@@ -38,6 +38,14 @@ pub trait Cluster: Send + Sync {
         scan: &Scan,
         openings: Vec<Opening>,
     ) -> Result<Vec<Vec<GroupRows>>, Declined>;
+
+    /// Has that `home` [make](Scan::probe_for_peer) these probes. `None` if it does not.
+    async fn probe_at(
+        &self,
+        home: &str,
+        scan: &Scan,
+        probes: Vec<Probe>,
+    ) -> Option<Vec<Option<Hits>>>;
 
     /// Whether even the smallest scan is to be shared.
     fn shares_everything(&self) -> bool;

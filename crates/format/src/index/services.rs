@@ -26,6 +26,7 @@ pub struct IndexHit {
     pub service: String,
     pub times: TimeRange,
 }
+stratum_wire::message!(IndexHit { 1 key, 2 service, 3 times });
 
 impl IndexServices {
     pub fn digest(&self) -> ServicesDigest {

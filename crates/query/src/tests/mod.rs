@@ -29,6 +29,7 @@ mod summaries;
 mod thresholds;
 mod timelines;
 mod tiny_files;
+mod trace_searches;
 mod traces;
 mod undecodable;
 mod unended;

@@ -29,7 +29,7 @@ pub enum Conduct {
     Panics,
     /// It is told to read a row group that the file lacks.
     IsSentNoSuchRows,
-    /// It skips the files that it is to open, as a release does that knows of no such task.
+    /// It skips the files that it is to open, and its probes, as a release does that knows of no such task.
     OpensNothing,
     /// Its connection breaks halfway through a reply.
     IsKilled,
@@ -180,7 +180,7 @@ async fn behave(
         Conduct::IsSentNoSuchRows if let Some(split) = task.splits.last_mut() => {
             split.groups[0].group = usize::MAX
         }
-        Conduct::OpensNothing => task.openings.clear(),
+        Conduct::OpensNothing => (task.openings, task.probes) = Default::default(),
         Conduct::Forgets if let Some(RuntimeFilter::Named(name)) = &mut task.runtime_filter => {
             name[0] ^= 1
         }

@@ -7,7 +7,7 @@ use stratum_model::{MINUTE, SECOND};
 
 use super::{
     edges, fixture::Fixture, locate, negations, peers::Conduct::Sound, random, summaries,
-    timelines, waves, window,
+    timelines, trace_searches, waves, window,
 };
 
 fn with_tiny_thresholds(check: impl AsyncFn(u64) + Sync) {
@@ -74,4 +74,9 @@ fn located_rows_are_those_of_a_full_scan() {
 #[test]
 fn the_first_rows_are_those_of_a_full_scan_whatever_summaries_lack() {
     with_tiny_thresholds(async |seed| _ = waves::check(seed).await);
+}
+
+#[test]
+fn searches_find_the_traces_of_a_plain_list() {
+    with_tiny_thresholds(async |seed| trace_searches::check(seed + 9_000).await);
 }
