@@ -17,6 +17,7 @@ impl Scan {
             query = ?Arc::as_ptr(&self.query),
             age_ms = self.query.account.age().as_millis() as u64,
             cpu_ms = self.query.account.used().as_millis() as u64,
+            rounds = self.query.account.waits.rounds(),
             requests = self.query.reads.requests(),
             "{step}"
         );

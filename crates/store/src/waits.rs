@@ -138,6 +138,11 @@ impl Waits {
         spent.longest_poll = spent.longest_poll.max(cpu);
     }
 
+    /// See [`Spent::rounds`].
+    pub fn rounds(&self) -> u64 {
+        self.0.lock().spent.rounds
+    }
+
     /// Since it was made, or last taken.
     pub fn take(&self) -> Spent {
         std::mem::take(&mut self.0.lock().up_to_date().spent)
