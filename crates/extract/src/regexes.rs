@@ -99,6 +99,11 @@ impl CompiledRegex {
         (self.alphabet.as_ref()).map_or(text.into(), |it| it.spell(text))
     }
 
+    /// Its pattern, unless that is for texts which are [spelled](Self::spell) otherwise.
+    pub fn plain_pattern(&self) -> Option<&Hir> {
+        self.alphabet.is_none().then_some(&self.pattern)
+    }
+
     /// Whether one search of so long a text is sure to end in seconds.
     pub(crate) fn can_search(&self, text_bytes: usize) -> bool {
         self.positions.saturating_mul(text_bytes) <= SEARCH_STEPS_MAX

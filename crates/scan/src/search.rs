@@ -7,6 +7,10 @@
 //!    reaches a few milliseconds.
 //! 2. A text whose own worst case is longer is searched by stepping a lazy DFA a byte at a time,
 //!    which can be left at any byte. Where a DFA cannot tell, so can the slower search that takes over.
+//!
+//! Most texts are not searched at all, since they lack the pattern's `literals`.
+
+mod literals;
 
 use std::sync::{Arc, OnceLock};
 
@@ -15,16 +19,19 @@ use arrow::{
     buffer::BooleanBuffer,
     compute::kernels::comparison::like,
 };
+use memchr::memmem::Finder;
 use regex_automata::{
     Input, MatchKind,
     hybrid::dfa::DFA,
     nfa::thompson::{NFA, WhichCaptures},
 };
+use regex_syntax::hir::Hir;
 use stratum_model::token::Needle;
 use stratum_plan::{
     CompiledRegex, Pattern, RegexBudget, RegexError, RegexUse, Subnet, UNINTERRUPTED_STEPS_MAX,
 };
 
+use self::literals::Literals;
 use crate::{
     Interrupt,
     error::{QueryError, Result, mistake_in},
@@ -38,12 +45,15 @@ pub(crate) enum Search {
     Tokens(Box<Needle>),
     /// A `LIKE` with one piece of text, which Arrow finds in linear time.
     Substring(arrow::array::Scalar<StringViewArray>),
+    /// The same, if that piece may be anywhere.
+    Contains(Box<Finder<'static>>, Option<Literals>),
     Regex(Box<Automata>),
     Subnet(Subnet),
 }
 
 pub(crate) struct Automata {
     compiled: Arc<CompiledRegex>,
+    literals: Option<Literals>,
     /// The most steps that a byte can take.
     width: usize,
     /// Whether a search may stop at the first match to end. Not if that can be an empty one inside a
@@ -61,7 +71,14 @@ impl Search {
                 Ok(Self::Tokens(Needle::new(text).map_err(invalid)?.into()))
             }
             Pattern::Like(text) if is_one_piece(text) => {
-                Ok(Self::Substring(StringViewArray::new_scalar(text)))
+                let inner = text.strip_prefix('%').and_then(|it| it.strip_suffix('%'));
+                Ok(match inner {
+                    Some(piece) => Self::Contains(
+                        Finder::new(piece).into_owned().into(),
+                        Literals::of(&Hir::literal(piece.as_bytes())),
+                    ),
+                    None => Self::Substring(StringViewArray::new_scalar(text)),
+                })
             }
             Pattern::Subnet(text) => Subnet::new(text).map(Self::Subnet).ok_or_else(|| {
                 QueryError::Invalid(format!("{text:?} is not a subnet such as 10.0.0.0/8"))
@@ -77,6 +94,7 @@ impl Search {
             RegexError::OverBudget => error,
         })?;
         Ok(Self::Regex(Box::new(Automata {
+            literals: compiled.plain_pattern().and_then(Literals::of),
             stops_early: !compiled.matches_empty,
             // A state takes more than this many bytes, counting its twin for searching backwards.
             width: 1 + compiled.regex.memory_usage() / 32,
@@ -89,27 +107,40 @@ impl Search {
     pub fn in_each(&self, texts: &StringViewArray, interrupt: &Interrupt) -> Result<BooleanArray> {
         match self {
             Self::Substring(pattern) => Ok(like(texts, pattern)?),
-            Self::Subnet(subnet) => each(texts, 1, interrupt, |text, _| Ok(subnet.contains(text))),
+            Self::Contains(piece, literals) => {
+                each(texts, literals.as_ref(), 1, interrupt, |text, _| {
+                    Ok(piece.find(text.as_bytes()).is_some())
+                })
+            }
+            Self::Subnet(subnet) => each(texts, None, 1, interrupt, |text, _| {
+                Ok(subnet.contains(text))
+            }),
             Self::Tokens(needle) => {
                 let mut scratch = Vec::new();
-                each(texts, 1, interrupt, |text, _| {
+                each(texts, None, 1, interrupt, |text, _| {
                     Ok(needle.is_in(text, &mut scratch))
                 })
             }
             Self::Regex(automata) => {
                 let regex = &automata.compiled.regex;
                 let mut cache = regex.create_cache();
-                each(texts, automata.width, interrupt, |text, steps| {
-                    if steps > UNINTERRUPTED_STEPS_MAX {
-                        return match automata.step_through(text, interrupt)? {
-                            Some(is_found) => Ok(is_found),
-                            None => automata.compiled.is_match(text, || interrupt.check()),
-                        };
-                    }
-                    let text = &*automata.compiled.spell(text);
-                    let input = Input::new(text).earliest(automata.stops_early);
-                    Ok(regex.search_half_with(&mut cache, &input).is_some())
-                })
+                each(
+                    texts,
+                    automata.literals.as_ref(),
+                    automata.width,
+                    interrupt,
+                    |text, steps| {
+                        if steps > UNINTERRUPTED_STEPS_MAX {
+                            return match automata.step_through(text, interrupt)? {
+                                Some(is_found) => Ok(is_found),
+                                None => automata.compiled.is_match(text, || interrupt.check()),
+                            };
+                        }
+                        let text = &*automata.compiled.spell(text);
+                        let input = Input::new(text).earliest(automata.stops_early);
+                        Ok(regex.search_half_with(&mut cache, &input).is_some())
+                    },
+                )
             }
         }
     }
@@ -163,16 +194,19 @@ impl Automata {
     }
 }
 
-/// `search` is given each text, with the most steps that it can take.
+/// `search` is given each text that may have one of the `literals`, with the most steps that it can take.
 fn each(
     texts: &StringViewArray,
+    literals: Option<&Literals>,
     width: usize,
     interrupt: &Interrupt,
     mut search: impl FnMut(&str, usize) -> Result<bool>,
 ) -> Result<BooleanArray> {
     let (mut unchecked_steps, mut failure) = (0, None);
+    let mut skipper = literals.map(|it| it.skipper(texts));
     let found = BooleanBuffer::collect_bool(texts.len(), |row| {
-        if failure.is_some() || texts.is_null(row) {
+        let mut is_skipped = || skipper.as_mut().is_some_and(|it| !it.may_match(row));
+        if failure.is_some() || texts.is_null(row) || is_skipped() {
             return false;
         }
         let text = texts.value(row);
