@@ -15,8 +15,8 @@ use stratum_memory::Meter;
 use stratum_model::{Nanos, Signal, SnapshotNumber, SpanKind, Tenant, TimeRange, TraceId};
 use stratum_plan::{Predicate, RegexBudget, ScanRequest};
 use stratum_scan::{
-    AggregateCache, Batches, Class, CpuScheduler, Execution, FairPool, FairSemaphore, FooterCache,
-    Pick, QueryError, QueryMemory, ReadAhead, Repairs, Resources, Result, Stats, Window,
+    AggregateCache, Batches, Class, CpuScheduler, Execution, FooterCache, Pick, QueryError,
+    QueryMemory, ReadAhead, Repairs, Resources, Result, Stats, Window,
 };
 use stratum_sql::{Host, Planner};
 use stratum_store::{Store, Wait};
@@ -27,6 +27,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::answering::Answering;
 pub use self::config::{Budgets, Config, LARGE_QUERY_CPU, SCAN_ALLOWANCE, STANDING_BYTES};
 use crate::{
+    admission::Admission,
     interest::Interest,
     newest, prefetch,
     present::{self, Reliance},
@@ -43,8 +44,6 @@ pub mod purge;
 mod several;
 mod sizes;
 
-/// Queries that run or wait. 200 dashboards of nine panels, opened together, must fit.
-const QUERIES_MAX: usize = 4096;
 /// Each running query may hold one fetch that the memory pool could not grant, so their number
 /// follows the pool.
 const BYTES_PER_RUNNING_QUERY: usize = 3584 << 10;
@@ -138,10 +137,9 @@ struct Inner {
     peers: Arc<QueryPeers>,
     interest: Arc<Interest>,
     sql: SqlRunner,
-    /// This and the next are shared among tenants, and their people. A tenant's searches, its SQL and
-    /// its traces by id each count as a tenant, so that none can keep out the others.
-    admitted: Arc<FairPool>,
-    running: Arc<FairSemaphore>,
+    /// A tenant's searches, its SQL, its traces by id and its background queries each count as a tenant
+    /// here, so that none can keep out the others.
+    admission: Admission,
     /// `None` if this node keeps no results.
     standing: Option<Arc<Standing>>,
     _prefetch: AbortOnDropHandle<()>,
@@ -269,6 +267,7 @@ impl NodeEngine {
             .map(|results| Standing::new(results, &peers, &interest, places));
         Self(
             Arc::new(Inner {
+                admission: Admission::new(resources.scheduler.clone(), places),
                 _prefetch: AbortOnDropHandle::new(tokio::spawn(prefetch::follow(
                     catalog.clone(),
                     resources.clone(),
@@ -299,8 +298,6 @@ impl NodeEngine {
                 slow_query: config.slow_query,
                 runtime_filter_bytes: pool_bytes / 14,
                 standing,
-                admitted: FairPool::new(QUERIES_MAX),
-                running: FairSemaphore::new(places),
             }),
             (),
         )

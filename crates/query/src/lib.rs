@@ -4,6 +4,7 @@
 //! two become requests in their turn, and a `session` runs each of those as a scan, or tops up
 //! a `standing` result. While they run, `progress` can tell the answer so far.
 
+mod admission;
 mod engine;
 mod interest;
 mod newest;

@@ -95,7 +95,8 @@ impl Drop for Holding {
     }
 }
 
-pub(crate) fn count_down<K: Eq + Hash>(held: &mut HashMap<K, usize>, key: &K, amount: usize) {
+/// A key whose count reaches zero is removed.
+pub fn count_down<K: Eq + Hash>(held: &mut HashMap<K, usize>, key: &K, amount: usize) {
     let count = held.get_mut(key).expect("it holds some");
     *count -= amount;
     if *count == 0 {

@@ -79,7 +79,7 @@ pub use self::{
     error::{QueryError, Result, SUM_OVERFLOW},
     evaluate::{evaluate_alone, passing},
     execution::{Coverage, Execution, Resources, Stats},
-    fair_pool::{FairPool, Holding, Owner},
+    fair_pool::{FairPool, Holding, Owner, count_down},
     fair_semaphore::{FairPermit, FairSemaphore},
     finish::{Batches, condense, finish},
     footer_cache::FooterCache,

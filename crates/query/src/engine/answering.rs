@@ -23,6 +23,7 @@ use tracing::Instrument;
 
 use super::{Answer, Asker, Engine, Inner, Terms};
 use crate::{
+    admission::Ticket,
     present,
     progress::{Progress, RecordedQuery, Watch},
     session::{Scans, Session},
@@ -40,7 +41,7 @@ struct Admitted<'a> {
     engine: &'a Engine,
     tenant: &'a Tenant,
     terms: &'a Terms,
-    owner: Owner,
+    ticket: Ticket<'a>,
     started: Instant,
     timeout: Duration,
     stopwatch: &'a Stopwatch<'a>,
@@ -113,18 +114,13 @@ impl Engine {
             return preview(progress, &terms.text, &self.1, work).await;
         }
         let Inner {
-            catalog, admitted, ..
+            catalog, admission, ..
         } = &*self.0;
         let started = Instant::now();
         self.0.interest.note(tenant);
         let options = &terms.options;
         // No longer, or the snapshot's files could be deleted under the query.
         let timeout = options.timeout.min(catalog.settings().query_timeout_max);
-        let overloaded = || {
-            QueryError::Overloaded(
-                "too many queries are waiting on this node: try again".to_owned(),
-            )
-        };
         let class = match terms.kind {
             _ if self.1.class == Class::Background => "background",
             "sql" | "sql_stream" => "sql",
@@ -135,7 +131,7 @@ impl Engine {
             tenant: format!("{tenant} {class}").into(),
             person: self.1.person.clone(),
         };
-        let _admitted = admitted.try_take(owner.clone(), 1).ok_or_else(overloaded)?;
+        let ticket = admission.enter(owner, self.1.class, timeout)?;
         let is_sql = matches!(terms.kind, "search" | "sql" | "sql_stream");
         let sql = is_sql.then_some(terms.text.as_str());
         let log = self.1.log.clone().unwrap_or_else(RequestLog::begin);
@@ -144,7 +140,7 @@ impl Engine {
             engine: self,
             tenant,
             terms: &terms,
-            owner,
+            ticket,
             started,
             timeout,
             stopwatch: &stopwatch,
@@ -161,7 +157,7 @@ impl Engine {
                 .waits
                 .time(Wait::Snapshot, query.snapshot())
                 .await?;
-            query.answer(query.run(snapshot, async {}, work).await)
+            query.answer(query.run(snapshot, async {}, work).await?)
         };
         let run = self.meter().scope(Box::pin(run)).map(|outcome| outcome?);
         let span = span!("query", kind = terms.kind, %tenant, text = sql.map(without_literals));
@@ -259,7 +255,7 @@ impl Admitted<'_> {
                 .await
                 .then_some(done)?,
         };
-        Some(self.answer(done))
+        Some(done.and_then(|it| self.answer(it)))
     }
 
     /// It has previews only once its snapshot is `confirmed`.
@@ -268,25 +264,20 @@ impl Admitted<'_> {
         snapshot: Snapshot,
         confirmed: impl Future<Output = ()>,
         work: impl FnOnce(Arc<Session>) -> F,
-    ) -> (Arc<Execution>, Result<T>) {
+    ) -> Result<(Arc<Execution>, Result<T>)> {
         let Self {
             engine: Engine(inner, asker),
             started,
             timeout,
             ..
         } = *self;
-        let (owner, options) = (&self.owner, &self.terms.options);
-        let (waits, taken) = (&self.stopwatch.waits, Instant::now());
-        let place = inner.running.acquire(&owner.tenant, &owner.person);
-        let _running = waits.time(Wait::Admission, place).await;
-        metrics::histogram!("stratum_query_wait_seconds", "kind" => self.terms.kind)
-            .record(started.elapsed());
-        let account = inner
-            .resources
-            .scheduler
-            .open_account_with(asker.class, waits.clone());
-        // On full cores a query waits longest for its first turn, since it is then the youngest.
-        account.run(async { Ok(()) }).await.ok();
+        let (options, taken) = (&self.terms.options, Instant::now());
+        let (_place, account) = self.ticket.start(&self.stopwatch.waits).await?;
+        // Background queries are meant to wait, and should page nobody for it.
+        if asker.class != Class::Background {
+            metrics::histogram!("stratum_query_wait_seconds", "kind" => self.terms.kind)
+                .record(started.elapsed());
+        }
         let is_free = options.snapshot.is_none() && !self.terms.sees_hidden_rows;
         let snapshot = match is_free && taken.elapsed() >= SNAPSHOT_WAIT_MAX {
             true => inner.catalog.renewed(snapshot),
@@ -355,7 +346,7 @@ impl Admitted<'_> {
                 "a later run of the backup has replaced its snapshot: try again".to_owned(),
             ));
         }
-        (query, value)
+        Ok((query, value))
     }
 
     /// Only once the snapshot is confirmed, which may show that a clock was wrong.

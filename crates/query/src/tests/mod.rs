@@ -15,6 +15,7 @@ mod locate;
 mod members;
 mod memory;
 mod negations;
+mod overload;
 mod peers;
 mod priority;
 mod progress;
