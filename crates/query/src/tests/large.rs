@@ -25,6 +25,7 @@ async fn only_large_queries_need_the_threads_in_the_back() {
     ];
     let back = |runtime: &Handle| Config {
         large_queries: Some(runtime.clone()),
+        scan_allowance: crate::SCAN_ALLOWANCE,
         cache_bytes: 0,
         ..config()
     };
