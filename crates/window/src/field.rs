@@ -40,26 +40,27 @@ impl Field {
         order: &Order,
         dictionaries: &Dictionaries,
     ) -> Self {
-        let (mut texts, mut numbers) = (Interner::default(), Vec::new());
+        let rows = stored.iter().map(|it| it.len()).sum();
+        let (mut texts, mut numbers) = (Interner::default(), Vec::with_capacity(rows));
         for array in stored {
             number_texts(array, &mut numbers, |text| texts.intern(text));
         }
         let (dictionary, mut distinct) = dictionaries.encode(column, &texts);
         distinct.insert(0, NULL);
-        let mut codes = order.sorted(&numbers);
-        (codes.iter_mut()).for_each(|code| *code = distinct[usize::from(*code)]);
-        if !codes.contains(&NULL) {
+        let has_nulls = numbers.contains(&NULL);
+        let mut codes = Vec::new();
+        if texts.len() + u32::from(has_nulls) > 1 {
+            codes = order.sorted(&numbers);
+            (codes.iter_mut()).for_each(|code| *code = distinct[usize::from(*code)]);
+        }
+        if !has_nulls {
             distinct.remove(0);
         }
         distinct.sort_unstable();
         distinct.shrink_to_fit();
         Self {
             dictionary,
-            codes: if distinct.len() > 1 {
-                codes
-            } else {
-                Vec::new()
-            },
+            codes,
             distinct,
         }
     }
@@ -175,8 +176,22 @@ pub(crate) fn number_texts(
         return numbers.extend(texts.map(|text| text.map_or(NULL, &mut number)));
     };
     let texts = coded.values().as_string::<i32>();
-    let mut known = vec![None; texts.len()];
-    let mut of_key = |key: usize| *known[key].get_or_insert_with(|| number(texts.value(key)));
-    let keys = coded.keys().iter();
-    numbers.extend(keys.map(|key| key.map_or(NULL, |key| of_key(key as usize))));
+    // A text's number is never that of NULL.
+    let mut known = vec![NULL; texts.len()];
+    let (start, keys) = (numbers.len(), coded.keys());
+    numbers.resize(start + keys.len(), NULL);
+    let mut fill = |(from, to): (usize, usize)| {
+        let own = numbers[start + from..start + to].iter_mut();
+        for (own, &key) in own.zip(&keys.values()[from..to]) {
+            let known = &mut known[key as usize];
+            if *known == NULL {
+                *known = number(texts.value(key as usize));
+            }
+            *own = *known;
+        }
+    };
+    match keys.nulls() {
+        Some(nulls) => nulls.valid_slices().for_each(fill),
+        None => fill((0, keys.len())),
+    }
 }

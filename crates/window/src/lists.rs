@@ -7,18 +7,43 @@ pub(crate) struct Lists<T> {
     starts: Vec<u32>,
 }
 
+/// Lists that have room for all their items.
+pub(crate) struct Filling<'a, T> {
+    items: &'a mut [T],
+    next: &'a mut [u32],
+}
+
+impl<T> Filling<'_, T> {
+    #[inline(always)]
+    pub fn push(&mut self, list: u32, item: T) {
+        let place = &mut self.next[list as usize];
+        self.items[*place as usize] = item;
+        *place += 1;
+    }
+}
+
 impl<T: Copy + Default> Lists<T> {
     /// Puts each item into the list that it comes with, in the order in which they come.
     pub fn new(lists: usize, pairs: impl Iterator<Item = (u32, T)> + Clone) -> Self {
+        Self::filled(lists, pairs.clone().map(|it| it.0), |all| {
+            pairs.for_each(|(list, item)| all.push(list, item));
+        })
+    }
+
+    /// `fill` pushes an item for each of the `numbers` of lists.
+    #[inline]
+    pub fn filled(
+        lists: usize,
+        numbers: impl Iterator<Item = u32>,
+        fill: impl FnOnce(&mut Filling<T>),
+    ) -> Self {
         let mut starts = vec![0u32; lists + 1];
-        (pairs.clone()).for_each(|(list, _)| starts[list as usize + 1] += 1);
+        numbers.for_each(|list| starts[list as usize + 1] += 1);
         (0..lists).for_each(|list| starts[list + 1] += starts[list]);
         let mut items = vec![T::default(); starts[lists] as usize];
-        let mut next = starts.clone();
-        pairs.for_each(|(list, item)| {
-            let place = &mut next[list as usize];
-            items[*place as usize] = item;
-            *place += 1;
+        fill(&mut Filling {
+            items: &mut items,
+            next: &mut starts.clone(),
         });
         Self { items, starts }
     }
@@ -32,6 +57,10 @@ impl<T: Copy + Default> Lists<T> {
     #[inline]
     pub fn bounds(&self, list: usize) -> std::ops::Range<usize> {
         self.starts[list] as usize..self.starts[list + 1] as usize
+    }
+
+    pub fn item_count(&self) -> usize {
+        self.items.len()
     }
 
     /// All the lists, end to end.

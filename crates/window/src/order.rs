@@ -19,9 +19,9 @@ pub struct Order {
 impl Order {
     /// Takes the times in the order of the file.
     pub(crate) fn new(times: impl Iterator<Item = Nanos>) -> Self {
-        let mut rows = Vec::from_iter(times.zip(0..u16::MAX));
-        rows.sort_unstable_by_key(|&(time, _)| time);
-        let (times, stored_rows): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
+        let stored = Vec::from_iter(times);
+        let stored_rows = rows_by_time(&stored);
+        let times = Vec::from_iter(stored_rows.iter().map(|&it| stored[usize::from(it)]));
         Self {
             times: times.into(),
             by_stored_row: inverse(&stored_rows),
@@ -63,5 +63,44 @@ impl Order {
 
     pub(crate) fn memory_bytes(&self) -> usize {
         size_of_val(&self.times[..]) + 2 * size_of_val(&self.stored_rows[..])
+    }
+}
+
+/// Numbers sort sooner than pairs, so each is a time above its row, if it fits.
+fn rows_by_time(times: &[Nanos]) -> Vec<u16> {
+    let first = times.iter().copied().min().unwrap_or_default();
+    let offsets = times.iter().map(|it| it.abs_diff(first));
+    if offsets.clone().any(|it| it.leading_zeros() < u16::BITS) {
+        let mut rows = Vec::from_iter((0..u16::MAX).take(times.len()));
+        rows.sort_unstable_by_key(|&row| times[usize::from(row)]);
+        return rows;
+    }
+    let mut rows = Vec::from_iter(
+        offsets
+            .zip(0..)
+            .map(|(offset, row)| offset << u16::BITS | row),
+    );
+    rows.sort_unstable();
+    Vec::from_iter(rows.iter().map(|&it| it as u16))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn rows_are_in_order_however_far_apart_their_times(
+            times in prop::collection::vec(any::<i64>(), 0..50),
+            shift in 0..64,
+        ) {
+            let mut times = Vec::from_iter(times.iter().map(|it| it >> shift));
+            let order = Order::new(times.iter().copied());
+            prop_assert_eq!(&order.sorted(&times)[..], &order.times()[..]);
+            times.sort_unstable();
+            prop_assert_eq!(&times[..], &order.times()[..]);
+        }
     }
 }

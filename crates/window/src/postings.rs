@@ -43,6 +43,8 @@ impl Postings {
     /// Takes a list for each of so many `words`, in the order of its positions.
     pub fn new(words: usize, lists: &Lists<u32>) -> Self {
         let (mut bytes, mut starts, mut end) = (vec![0; 8], Vec::with_capacity(words + 1), 0);
+        // Most take two or three.
+        bytes.reserve(LENGTHS[2] * lists.item_count());
         let mut skips = Vec::new();
         for word in 0..words {
             starts.push(end as u32);

@@ -15,6 +15,7 @@
 
 use std::ops::Range;
 
+use stratum_format::interner::Arena;
 use stratum_format::sentences::{
     OTHER_SEPARATOR, SEPARATOR_BITS, Sentences, for_each_word, separator_code,
 };
@@ -69,19 +70,10 @@ impl Words {
             pages.extend(std::iter::repeat_n(start as u16..end as u16, count));
         }
         pages.shrink_to_fit();
-        let postings = distinct
-            .iter()
-            .zip(&first_positions)
-            .flat_map(|(words, &first)| {
-                (words.iter().zip(first..)).map(|(word, position)| {
-                    let posting = position << SEPARATOR_BITS | word & SEPARATOR_MASK;
-                    (word >> SEPARATOR_BITS, posting)
-                })
-            });
         let words = vocabulary.len() as usize;
         let (rows_without_body, rows) = (rows.get(NULL.into()).len(), rows.into_items());
         (pages.len() <= PAGES_MAX).then(|| Self {
-            postings: Postings::new(words, &Lists::new(words, postings)),
+            postings: Postings::new(words, &inverted(words, &distinct, &first_positions)),
             rows_without_body,
             places: inverse(&rows),
             rows,
@@ -173,6 +165,20 @@ impl Words {
             + size_of_val(&self.pages[..])
             + 2 * size_of_val(&self.rows[..])
     }
+}
+
+/// The postings of each of so many `words`.
+fn inverted(words: usize, sentences: &Arena<u32>, first_positions: &[u32]) -> Lists<u32> {
+    let all = sentences.items().iter().map(|word| word >> SEPARATOR_BITS);
+    Lists::filled(words, all, |lists| {
+        for (words, &first) in sentences.iter().zip(first_positions) {
+            let mut position = first << SEPARATOR_BITS;
+            for word in words {
+                lists.push(word >> SEPARATOR_BITS, position | word & SEPARATOR_MASK);
+                position += 1 << SEPARATOR_BITS;
+            }
+        }
+    })
 }
 
 /// A word of a phrase.

@@ -98,8 +98,8 @@ impl Sentences {
 
     fn restore(stored: &[u8], rows: usize) -> Result<Self, Damage> {
         let malformed = || Damage::new("its sentences are malformed");
-        let plain = decompress(stored, PLAIN_BYTES_MAX as u64)?;
-        let stored: Stored = stratum_wire::decode(&plain).map_err(|_| malformed())?;
+        let plain = decompress(stored, PLAIN_BYTES_MAX as u64)?.into();
+        let stored: Stored = stratum_wire::decode_sharing(&plain).map_err(|_| malformed())?;
         let texts = |texts: Arena<u8>| {
             let mut interner = Interner::default();
             let is_next = |(text, number)| interner.intern(text) == number;
