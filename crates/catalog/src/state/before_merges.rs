@@ -46,14 +46,15 @@ impl Snapshot {
         // Each with the version that added it, and the one that removed it.
         let mut files =
             Vec::from_iter(at(Stage::COVERED).map(|(added, it)| (it, added.version, None)));
-        let history = self.history.as_ref().filter(|_| !self.is_stale);
+        let history = self.history.as_ref();
         let (Some(history), Some(mut oldest)) = (history, files.iter().map(|it| it.1).min()) else {
             return files.into_iter().map(|it| it.0.clone()).collect();
         };
 
         // The versions after this one are undone. A query could as well have named it, so its files last.
         let head = history.head();
-        let uptime = head.uptime + settings.tick_period();
+        let unheard_for = settings.stale_limit * u32::from(self.is_stale);
+        let uptime = head.uptime + settings.tick_period() + unheard_for;
         let mut kept = head
             .timeline
             .oldest_readable(uptime, head.version, settings);

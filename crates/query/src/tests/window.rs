@@ -457,6 +457,13 @@ async fn flushed_files_stand_in_for_merged_ones_unless_a_swap_took_rows_away() {
         assert_eq!(cost(&fixture, &sql).await, (60, 0));
         assert_eq!(fixture.lines(&sql).await, expected);
     }
+    // A leader that is starved makes every snapshot stale, just when scans can least be afforded.
+    let (stale, tenant) = (
+        fixture.catalog.local_snapshot().unwrap(),
+        Default::default(),
+    );
+    let stand_ins = (fixture.catalog).before_merges(&stale, &tenant, Signal::Logs, TimeRange::ALL);
+    assert!(stale.is_stale() && stand_ins.len() == 60);
 
     let last = files().await.pop().unwrap();
     fixture.catalog.swap(vec![last], Vec::new()).await.unwrap();

@@ -126,9 +126,8 @@ async fn watch_stand_ins(resources: &Resources) {
         let tables = Vec::from_iter(
             (window.state.lock().tables.iter().filter(is_followed)).map(|it| it.0.clone()),
         );
-        // Merges are undone only in a confirmed snapshot.
         if !tables.is_empty()
-            && let (Ok(snapshot), Ok(clock)) = (catalog.snapshot(None).await, catalog.clock())
+            && let (Some(snapshot), Ok(clock)) = (catalog.local_snapshot(), catalog.clock())
         {
             for (tenant, signal) in &tables {
                 let times = TimeRange::since(clock.now - RECENT + nanos(LINGER));

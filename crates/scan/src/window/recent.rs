@@ -182,7 +182,7 @@ impl Scan {
         let (query, times, counters) = (&self.query, self.filter.bounds(), &self.counters);
         let (window, signal) = (&query.resources.window, self.request.signal);
         let all = (window.catalog).before_merges(&query.snapshot, &query.tenant, signal, times);
-        // Rows that were dated ahead may have been merged long ago, and a stale snapshot undoes no merges.
+        // Rows that were dated ahead may have been merged long ago.
         let (mut merged, stand_ins): (Vec<_>, Vec<_>) =
             all.iter().cloned().partition(|it| it.covered);
         let too_many = (stand_ins.len() > STAND_INS_MAX.get()).then_some(TimeRange::EMPTY);
