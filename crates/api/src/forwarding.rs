@@ -35,13 +35,12 @@ use stratum_http::{
     body::read_bytes,
 };
 use stratum_model::Tenant;
-use stratum_net::Peers;
 use stratum_query_http::{
     SPENT,
     tail::{TailFromNow, tail_wait},
 };
 use stratum_wire::message;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 use tower::ServiceExt;
 
 use crate::AppState;
@@ -49,8 +48,6 @@ use crate::AppState;
 const PATH: &str = "/peer/forward/v1";
 /// For a principal who is limited to some services, which may be none.
 const FILTERED_PATH: &str = "/peer/forward/v2";
-/// No route serves it. Any reply, which is a 404, shows that the peer is running.
-const PING_PATH: &str = "/peer/ping";
 const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// A query that so many peers could not answer stays here.
 const PEERS_TRIED_MAX: usize = 3;
@@ -151,7 +148,7 @@ pub async fn pass_on_if_outdone(
             tokio::select! {
                 biased;
                 response = forward(catalog, &peer, &head, body, spent) => response,
-                () = until_silent(&peers, &peer, SILENCE_MAX) => None,
+                () = peers.until_silent(&peer, SILENCE_MAX) => None,
             }
         };
         if let Ok(Some(response)) = timeout(time.saturating_sub(spent) + PEER_GRACE, there).await {
@@ -175,19 +172,6 @@ async fn better_peer(catalog: &Catalog, is_timed: bool, tried: &[String]) -> Str
         peer.roles.iter().any(|role| role == "query") && !tried.contains(&peer.address)
     });
     peer.await.address
-}
-
-/// A peer that is paused or cut off keeps its connections open, so only asking tells it from one that
-/// is still at work.
-async fn until_silent(peers: &Peers, peer: &str, silence: Duration) {
-    let mut heard = Instant::now();
-    while heard.elapsed() < silence {
-        sleep(silence / 5).await;
-        let ping = peers.post(peer, PING_PATH).timeout(silence);
-        if ping.send().await.is_ok() {
-            heard = Instant::now();
-        }
-    }
 }
 
 /// `None` if the peer did not answer, or is unavailable itself.
@@ -242,7 +226,7 @@ async fn forward(
         let chunk = tokio::select! {
             biased;
             chunk = reply.chunk() => chunk.map_err(io::Error::other)?,
-            () = until_silent(&peers, &peer, SILENCE_MAX) => return Err(io::Error::other("the peer has fallen silent")),
+            () = peers.until_silent(&peer, SILENCE_MAX) => return Err(io::Error::other("the peer has fallen silent")),
         };
         Ok(chunk.map(|chunk| (chunk, (reply, peers, peer))))
     });

@@ -1,9 +1,9 @@
 //! The other query nodes, which of them to leave alone for now, and calls to them.
 //!
 //! A late reply does not show that a peer is lost: a scan's task may get no processor there for seconds.
-//! So while a small query's call is late, the peer is sent a probe, which queues for nothing. Only one
-//! that fails to answer that, or breaks off such a call, is left alone by all queries. A large query's
-//! calls show nothing, since its own threads may be starved.
+//! So a call waits for as long as the peer answers probes, which queue for nothing. Only one that falls
+//! silent, or breaks off a small query's call, is left alone by all queries. A large query's call may
+//! break because its own threads are starved.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -14,13 +14,13 @@ use stratum_net::Peers;
 use stratum_scan::{Execution, Scan};
 use tokio::{
     sync::Semaphore,
-    time::{Instant, sleep, timeout},
+    time::{Instant, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     HERE, Homes,
-    wire::{Done, PATH, PROBE_PATH, Refusal, Task, TaskReply},
+    wire::{Done, PATH, Refusal, Task, TaskReply},
 };
 
 /// Each is a connection.
@@ -50,7 +50,6 @@ struct Lane {
 struct Members {
     homes: Homes,
     resting_until: HashMap<Arc<str>, Instant>,
-    last_probed: HashMap<Arc<str>, Instant>,
 }
 
 /// Why a task came back undone.
@@ -100,7 +99,6 @@ impl QueryPeers {
         members
             .resting_until
             .retain(|_, until| Instant::now() < *until);
-        (members.last_probed).retain(|_, probed| probed.elapsed() < self.timeout);
         members.homes = Homes::new(own, others);
     }
 
@@ -164,57 +162,37 @@ impl QueryPeers {
         query: &Execution,
         memory: &MemoryReservation,
     ) -> Result<TaskReply, TaskFailure> {
-        let [for_small, for_large] = &self.lanes;
+        let lane = &self.lanes[usize::from(query.account.is_large())];
+        let rest = || {
+            let until = Instant::now() + REST_WHEN_SILENT;
+            self.members.lock().resting_until.insert(peer.into(), until);
+        };
         let exchange = async {
-            match query.account.is_large() {
-                true => for_large.exchange(peer, task, memory).await,
-                false => tokio::select! {
-                    biased;
-                    reply = for_small.exchange(peer, task, memory) => reply,
-                    failure = self.until_silent(peer, query) => Err(failure),
-                },
+            tokio::select! {
+                biased;
+                reply = lane.exchange(peer, task, memory) => {
+                    if matches!(reply, Err(TaskFailure::Lost(_))) && !query.account.is_large() {
+                        rest();
+                    }
+                    reply
+                }
+                () = lane.peers.until_silent(peer, self.timeout / 2) => {
+                    rest();
+                    Err(TaskFailure::Lost("it does not answer a probe".to_owned()))
+                }
             }
         };
         let rounds = |reply: &Result<TaskReply, _>| {
             let spent = reply.as_ref().ok().and_then(|it| it.spent.as_ref());
             spent.map_or(0, |it| it.rounds)
         };
-        let reply = query.account.waits.time_call(exchange, rounds).await;
-        if matches!(reply, Err(TaskFailure::Lost(_))) && !query.account.is_large() {
-            let until = Instant::now() + REST_WHEN_SILENT;
-            self.members.lock().resting_until.insert(peer.into(), until);
-        }
-        let reply = reply?;
+        let reply = query.account.waits.time_call(exchange, rounds).await?;
         query.reads.add(reply.requests, reply.bytes_read);
         if let Some(spent) = &reply.spent {
             query.account.charge_for_peer(spent.cpu);
             query.on_peers.lock().add(spent);
         }
         Ok(reply)
-    }
-
-    /// Returns once the peer has failed a probe, whichever call sent that.
-    async fn until_silent(&self, peer: &str, query: &Execution) -> TaskFailure {
-        let (period, patience) = (self.timeout / 8, self.timeout / 2);
-        loop {
-            sleep(period).await;
-            if self.is_resting(peer) {
-                return TaskFailure::Overdue;
-            }
-            if !query.account.is_large() && self.take_turn_to_probe(peer, period) {
-                let probe = self.lanes[0].peers.post(peer, PROBE_PATH).send();
-                if !matches!(apart(timeout(patience, probe)).await, Ok(Ok(Ok(_)))) {
-                    return TaskFailure::Lost("it does not answer a probe".to_owned());
-                }
-            }
-        }
-    }
-
-    fn take_turn_to_probe(&self, peer: &str, period: Duration) -> bool {
-        let probed = &mut self.members.lock().last_probed;
-        let is_due = probed.get(peer).is_none_or(|it| it.elapsed() >= period);
-        probed.extend(is_due.then(|| (peer.into(), Instant::now())));
-        is_due
     }
 }
 
@@ -232,6 +210,7 @@ impl Lane {
         let response = (response.map_err(|error| lost(&error))?)
             .and_then(|response| response.error_for_status())
             .map_err(|error| lost(&error))?;
+        self.peers.note_reply(peer);
         // Once as it came, and once decoded.
         memory
             .try_grow(2 * response.content_length().unwrap_or(0) as usize)

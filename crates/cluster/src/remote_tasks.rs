@@ -24,9 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     WholeScans,
-    wire::{
-        Done, PATH, PROBE_PATH, REPLY_BYTES_MAX, Refusal, RuntimeFilter, Task, TaskReply, Yield,
-    },
+    wire::{Done, PATH, REPLY_BYTES_MAX, Refusal, RuntimeFilter, Task, TaskReply, Yield},
 };
 
 /// The longest request and the largest task fit many times.
@@ -95,7 +93,6 @@ impl RemoteTasks {
         };
         Router::new()
             .route(PATH, post(answer))
-            .route(PROBE_PATH, post(()))
             .layer(DefaultBodyLimit::max(REQUEST_BYTES_MAX))
     }
 

@@ -9,7 +9,7 @@ use stratum_scan::{Scan, SegmentSums, SegmentTask};
 
 use crate::{HERE, QueryPeers, wire::Task};
 
-/// A small query learns much sooner that a home is lost. A large one's calls are not probed.
+/// For a home that answers probes. One that is lost is given up much sooner.
 const TIMEOUTS_WAITED: u32 = 4;
 
 impl QueryPeers {

@@ -45,11 +45,8 @@ impl QueryPeers {
             }),
             ..Task::empty(query, request.encode().into())
         };
-        // Nothing else limits the wait, so the home is probed even if the query turns out large.
-        let mut caller = query.clone();
-        caller.account = query.account.with_own_priority();
         let memory = query.reserve("reply");
-        let reply = self.call(home, &task, &caller, &memory).await;
+        let reply = self.call(home, &task, query, &memory).await;
         let outcome = reply.and_then(|it| it.outcome.map_err(TaskFailure::Refused));
         let name = match &outcome {
             Ok(done) if done.is_whole => "answered",

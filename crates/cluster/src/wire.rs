@@ -21,8 +21,6 @@ use tokio::time::Instant;
 /// Releases may differ in what a morsel yields, so only nodes of one release help each other.
 pub(crate) const PATH: &str = concat!("/peer/scan/", env!("CARGO_PKG_VERSION"), "-6.1");
 const _: () = assert!(stratum_scan::STATES_VERSION == 6, "the path must name it");
-/// Any reply shows that the node is alive.
-pub const PROBE_PATH: &str = "/peer/alive";
 /// A task that yields more than this is read sooner than its yield is sent.
 pub(crate) const REPLY_BYTES_MAX: usize = 8 << 20;
 

@@ -6,7 +6,7 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -19,6 +19,7 @@ use axum::{
     middleware::{Next, from_fn},
     response::{IntoResponse, Response},
 };
+use futures::FutureExt;
 use rustls::{ClientConfig, ServerConfig};
 use stratum_telemetry::TRACEPARENT;
 use tokio::net::TcpListener;
@@ -29,6 +30,7 @@ use tracing::{Instrument, Span};
 use crate::{
     Listening, NodeKeys, Reader,
     handshake::{self, HasSharedKey},
+    liveness::{PROBE_PATH, Probers},
 };
 
 const PLACE: &str = "stratum-place";
@@ -44,6 +46,9 @@ pub struct Peers {
     connections_max: usize,
     /// Zero, which every node accepts, for callers whose messages carry the token themselves.
     place: Arc<AtomicU64>,
+    /// These two are shared with all that were made from this one.
+    probers: Arc<Probers>,
+    for_probes: Arc<OnceLock<reqwest::Client>>,
 }
 
 impl Peers {
@@ -72,6 +77,8 @@ impl Peers {
     pub fn with_own_connections(&self) -> Self {
         Self {
             place: self.place.clone(),
+            probers: self.probers.clone(),
+            for_probes: self.for_probes.clone(),
             ..Self::with(self.calling.clone(), self.server.clone(), self.keys.clone())
         }
     }
@@ -99,6 +106,8 @@ impl Peers {
             handshakes_max: Listening::default().anonymous_max,
             connections_max: Listening::default().connections_max,
             place: Arc::default(),
+            probers: Probers::new(),
+            for_probes: Arc::default(),
         }
     }
 
@@ -127,6 +136,21 @@ impl Peers {
         traceparent
             .into_iter()
             .fold(post, |post, it| post.header(TRACEPARENT, it))
+    }
+
+    /// To be raced against a call. Ends once the node at `address` has been silent for the `patience`,
+    /// though it was probed. The probes run on the runtime on which the first of these `Peers` was made.
+    pub async fn until_silent(&self, address: &str, patience: Duration) {
+        let own_client = || self.with_own_connections().client;
+        let client = self.for_probes.get_or_init(own_client).clone();
+        let url = format!("https://{address}{PROBE_PATH}");
+        let probe = move || client.post(&url).send().map(|reply| reply.is_ok());
+        self.probers.until_silent(address, patience, probe).await;
+    }
+
+    /// Tells that a call to `address` has been answered, which is as good as a probe.
+    pub fn note_reply(&self, address: &str) {
+        self.probers.note_reply(address);
     }
 
     /// Never ends. Only nodes of this cluster get as far as `routes`, but for those that are open to a [`Reader`].

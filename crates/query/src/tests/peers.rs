@@ -14,7 +14,8 @@ use axum::{
 };
 use futures::stream;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use stratum_cluster::wire::{PROBE_PATH, Refusal, RuntimeFilter, Task, TaskReply};
+use stratum_cluster::wire::{Refusal, RuntimeFilter, Task, TaskReply};
+use stratum_net::PROBE_PATH;
 use stratum_store::Store;
 use stratum_wire::{decode, encode};
 use tokio::{net::TcpListener, runtime::Handle};
