@@ -11,6 +11,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{TryStreamExt, future::BoxFuture, stream::BoxStream};
+use stratum_cpu::Supply;
 use stratum_dedup::{Ids, SegmentStore, Unavailable};
 use stratum_model::{Entry, Nanos, ObjectName, Version};
 use tokio::time::Instant;
@@ -35,6 +36,10 @@ pub trait Host: Send + Sync {
     fn wall_clock(&self) -> Nanos;
     fn random(&self) -> u64;
     fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// What its queries and writes have lately got of the processor. `None` if it answers no queries.
+    fn cpu_supply(&self) -> Option<Supply>;
+    /// The cores that it gets, if it wants them all for a moment.
+    async fn try_cpu(&self) -> Option<f64>;
     /// May never return.
     async fn call(&self, address: &str, call: &Call) -> Result<Reply>;
 
@@ -68,6 +73,10 @@ pub trait Bucket: Send + Sync {
     /// That clock, as the latest reply told it.
     fn last_date(&self) -> Option<Nanos> {
         None
+    }
+    /// Whether it has lately told this node to slow down.
+    fn is_throttled(&self) -> bool {
+        false
     }
     async fn read(&self, path: &str) -> Result<Option<(Bytes, Tag)>>;
     /// Once this succeeds, the object is stored.

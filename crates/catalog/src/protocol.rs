@@ -80,6 +80,8 @@ pub enum Request {
     /// Asks any node how well it reaches the bucket.
     TimeBucket {
         is_large: bool,
+        /// It is to say how many cores it can get, too.
+        asks_cores: bool,
     },
     /// Asks the leader for the object that the caller has just written, or else for the lease.
     ReadBack {
@@ -115,7 +117,7 @@ oneof!(Request {
     9 Hold { 1 holder, 2 ids, 3 tenant },
     10 Peers,
     11 PingLeader,
-    12 TimeBucket { 1 is_large },
+    12 TimeBucket { 1 is_large, 2 asks_cores },
     30 ReadBack { 1 nonce },
     50 Confirm,
     70 Date,
@@ -172,6 +174,8 @@ pub enum Reply {
         /// `None` if the bucket did not answer.
         read_time: Option<Duration>,
         is_in_touch: bool,
+        /// Those that it can get, if it was asked and answers queries.
+        cores: Option<f64>,
     },
     /// The leader has this token, and may be another copy's: the caller has another token, or has
     /// uploaded an object that the leader does not find.
@@ -200,7 +204,7 @@ oneof!(Reply {
     72 Unreadable,
     9 Known(known),
     10 Peers(nodes),
-    11 Timed { 1 read_time, 2 is_in_touch },
+    11 Timed { 1 read_time, 2 is_in_touch, 3 cores },
     30 Elsewhere(token),
     31 Object(content),
     32 AnotherHistory,

@@ -8,7 +8,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::thread_time;
+use crate::{add_computing, supply::METER, thread_time};
 
 /// Of the process's CPU time.
 const RATION_SHARE: f64 = 0.1;
@@ -131,6 +131,7 @@ impl Cores {
 
     pub fn begin_write(&self) -> Write<'_> {
         self.state.lock().writes += 1;
+        add_computing(1);
         Write {
             cores: self,
             began: (Instant::now(), thread_time()),
@@ -234,6 +235,7 @@ impl Drop for Write<'_> {
     fn drop(&mut self) {
         let computed = thread_time().saturating_sub(self.began.1);
         let times = [computed, self.began.0.elapsed()];
+        add_computing(-1);
         self.cores.release(|state| {
             state.writes -= 1;
             for (sum, time) in state.write_seconds.iter_mut().zip(times) {
@@ -253,15 +255,19 @@ pub struct Turn<'a> {
 }
 
 impl Turn<'_> {
-    /// Takes the `step`. If that comes out of a ration, `cpu_time` is read before and after it.
+    /// Takes the `step` in a worker process, whose `cpu_time` is read before and after it.
     pub async fn spend<T>(
         self,
         cpu_time: impl Fn() -> Duration,
         step: impl Future<Output = T>,
     ) -> T {
-        let before = self.is_rationed().then(&cpu_time);
+        let before = cpu_time();
         let outcome = step.await;
-        self.end(before.map_or(Duration::ZERO, |it| cpu_time().saturating_sub(it)));
+        let used = cpu_time().saturating_sub(before);
+        if let Some(meter) = METER.get() {
+            meter.lock().add_used_by_worker(used);
+        }
+        self.end(used);
         outcome
     }
 

@@ -12,17 +12,24 @@
 //! The cores belong to the whole process, as the allocator does. Nothing waits until [`share`] is called.
 
 mod cores;
+mod supply;
 
 use std::{
     cell::{Cell, RefCell},
     sync::OnceLock,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use nix::time::{ClockId, clock_gettime};
 
-use crate::cores::{Cores, Write};
-pub use crate::cores::{Size, Turn};
+use crate::{
+    cores::{Cores, Write},
+    supply::{METER, Meter},
+};
+pub use crate::{
+    cores::{Size, Turn},
+    supply::Supply,
+};
 
 static CORES: OnceLock<Cores> = OnceLock::new();
 
@@ -36,7 +43,8 @@ thread_local! {
 
 /// From now on, writes and queries share so many cores.
 pub fn share(count: usize) {
-    CORES.get_or_init(|| Cores::new(count, || time_of(ClockId::CLOCK_PROCESS_CPUTIME_ID)));
+    CORES.get_or_init(|| Cores::new(count, process_time));
+    METER.get_or_init(|| Meter::new(count, Instant::now(), process_time()).into());
 }
 
 /// Runs work that acks depend on, and keeps queries off one core meanwhile.
@@ -87,6 +95,7 @@ pub fn end_turn() {
         let used = thread_time().saturating_sub(began);
         COUNTED.set(COUNTED.get() + used);
         turn.end(used);
+        add_computing(-1);
     }
 }
 
@@ -95,6 +104,13 @@ pub async fn begin_turn(size: Size) {
     if let Some(cores) = CORES.get() {
         let turn = cores.turn(size).await;
         STEP.set(Some((turn, thread_time())));
+        add_computing(1);
+    }
+}
+
+fn add_computing(threads: isize) {
+    if let Some(meter) = METER.get() {
+        meter.lock().add_computing(threads, Instant::now());
     }
 }
 
@@ -127,6 +143,10 @@ pub fn is_short() -> bool {
 /// The CPU time of this thread so far. The wall's clock would count whatever interrupted it.
 pub fn thread_time() -> Duration {
     time_of(ClockId::CLOCK_THREAD_CPUTIME_ID)
+}
+
+fn process_time() -> Duration {
+    time_of(ClockId::CLOCK_PROCESS_CPUTIME_ID)
 }
 
 fn time_of(clock: ClockId) -> Duration {

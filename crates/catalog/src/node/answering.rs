@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use tokio::time::timeout;
 
 use super::{
-    dates, instance_proof,
+    dates, health, instance_proof,
     link::{Link, PING_TIMEOUT},
 };
 use crate::protocol::{Call, Heartbeat, Reply, Request};
@@ -77,10 +78,19 @@ impl Link {
                 .await)
                 .map_or(Reply::Overloaded, Reply::Object),
             Request::PingLeader => Reply::Done(self.heartbeat(PING_TIMEOUT).await.is_ok()),
-            Request::TimeBucket { is_large } => Reply::Timed {
-                read_time: self.timer.recent_read_time(&self.context, is_large).await,
-                is_in_touch: !self.is_out_of_touch(),
-            },
+            Request::TimeBucket {
+                is_large,
+                asks_cores,
+            } => {
+                let cores = OptionFuture::from(asks_cores.then(|| health::cores_to_offer(self)));
+                let read_time = self.timer.recent_read_time(&self.context, is_large);
+                let (read_time, cores) = futures::join!(read_time, cores);
+                Reply::Timed {
+                    read_time,
+                    is_in_touch: !self.is_out_of_touch(),
+                    cores: cores.flatten(),
+                }
+            }
             request => match timeout(OPENING_HOLD, self.local_leader()).await {
                 Ok(Some(leader)) => {
                     let objection = async {

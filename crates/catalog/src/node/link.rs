@@ -14,7 +14,7 @@ use super::{
     contact::{Contact, Heard},
     date_readings::Dates,
     direct_reading::Leaderless,
-    health::{timer::Timer, verdict::Health},
+    health::{LastTrial, timer::Timer, verdict::Health},
     store_instance::{Standing, StoreInstance},
 };
 use crate::{
@@ -90,6 +90,7 @@ pub struct Link {
     pub(super) detour: Watched<Option<(u64, Instant)>>,
     pub(super) id_windows: InUse<Tenant, Window>,
     pub timer: Timer,
+    pub(super) last_cpu_trial: LastTrial,
     pub names: Names,
     pub(super) leaderless: Leaderless,
     pub(super) dates: Dates,
@@ -120,6 +121,7 @@ impl Link {
             detour: Watched::default(),
             id_windows: InUse::default(),
             timer: Timer::default(),
+            last_cpu_trial: LastTrial::default(),
             leaderless: Leaderless::default(),
             dates: Dates::default(),
         }

@@ -11,6 +11,7 @@ use std::{
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use stratum_cpu::Supply;
 use stratum_model::Nanos;
 use tokio::{sync::oneshot, task::AbortHandle, time::Instant};
 
@@ -49,6 +50,8 @@ struct Life {
     suspensions: Vec<(Instant, Duration)>,
     wall_clock_shift: Nanos,
     is_of_last_release: bool,
+    /// Of four cores, those that its queries want, and those that it can get.
+    cpu: Option<(f64, f64)>,
 }
 
 impl Process {
@@ -86,6 +89,11 @@ impl Process {
     /// From now on it calls as a release that knows only the oldest level that this one writes.
     pub fn act_as_last_release(&self) {
         self.life.lock().is_of_last_release = true;
+    }
+
+    /// Of its four cores, queries now want so many, and it can get so many.
+    pub fn set_cpu(&self, wanted: f64, available: f64) {
+        self.life.lock().cpu = Some((wanted, available));
     }
 
     pub fn set_wall_clock(&self, shift: Nanos) {
@@ -175,6 +183,20 @@ impl Host for Process {
         if !life.is_dead {
             life.tasks.push(self.universe.spawn(unless_paused));
         }
+    }
+
+    fn cpu_supply(&self) -> Option<Supply> {
+        let (wanted, available) = self.life.lock().cpu?;
+        Some(Supply {
+            cores: 4.0,
+            wanted,
+            used: wanted.min(available),
+        })
+    }
+
+    async fn try_cpu(&self) -> Option<f64> {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        Some(self.life.lock().cpu?.1)
     }
 
     async fn call(&self, address: &str, call: &Call) -> Result<Reply> {

@@ -4,6 +4,7 @@
 //! is noticed, and that a fault which all nodes share makes none of them unhealthy.
 
 mod resignations;
+mod starvation;
 
 use std::{sync::Arc, time::Duration};
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use stratum_cpu::Supply;
 use stratum_model::Nanos;
 use stratum_net::Peers;
 use tokio::{runtime::Handle, time::Instant};
@@ -66,6 +67,14 @@ impl Host for Process {
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
         self.runtime.spawn(task);
+    }
+
+    fn cpu_supply(&self) -> Option<Supply> {
+        Supply::lately()
+    }
+
+    async fn try_cpu(&self) -> Option<f64> {
+        self.runtime.spawn_blocking(Supply::trial).await.ok()?
     }
 
     /// On this runtime whoever calls: a connection that a query had opened would make commits wait

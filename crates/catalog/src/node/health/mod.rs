@@ -4,15 +4,16 @@
 //! work should leave an unhealthy node, but if every node called itself unhealthy there would be nobody left.
 //! So a node judges itself only by comparison, in rounds of about a second:
 //!
-//! 1. It times a read of the bucket (`timer`).
-//! 2. If that is slow, or the leader is not answering, it asks a few peers to do the same.
+//! 1. It times a read of the bucket (`timer`), and sees whether it gets its cores (`processor`).
+//! 2. If the read is slow, the cores are lacking, or the leader is not answering, it asks a few peers to do the same.
 //! 3. `verdict` draws the conclusion from this round and those before it.
 //!
-//! Rounds run only while there is cause: a slow request, a slow lease, a silent leader, or an
-//! earlier bad round. A node that is well sends nothing, unless it is being asked whether it is
+//! Rounds run only while there is cause: a slow request, a slow lease, a silent leader, lacking
+//! cores, or an earlier bad round. A node that is well sends nothing, unless it is being asked whether it is
 //! ready: it may have no requests, so it then makes one small read now and then. A wrong verdict only
 //! moves work.
 
+mod processor;
 pub(super) mod timer;
 pub(super) mod verdict;
 
@@ -21,6 +22,7 @@ use std::time::Duration;
 use futures::{FutureExt, future::join_all};
 use tokio::time::{sleep, timeout};
 
+pub(super) use self::processor::{LastTrial, cores_to_offer};
 pub use self::verdict::Health;
 use self::{
     timer::READ_TIMEOUT,
@@ -71,6 +73,7 @@ async fn watch_leader(link: &Link) {
             has_lost_leader: has_lost_leader(link),
             is_lease_renewed: is_lease_renewed(link),
             is_holder_out_of_reach,
+            cores_to_beat: None,
             peers: Vec::new(),
         };
         conclude(link, &round);
@@ -84,7 +87,8 @@ async fn keep_reading(link: &Link) {
         sleep(IDLE_READ_PERIOD).await;
         let asked = link.readiness_asked.read(|it| *it);
         let is_watched = asked.is_some_and(|at| link.context.host.since(at) < WATCHED_FOR);
-        if is_watched && link.health.read(Health::is_well) && !link.leads() {
+        let is_throttled = link.context.bucket.is_throttled();
+        if is_watched && link.health.read(Health::is_well) && !link.leads() && !is_throttled {
             let read = timeout(IDLE_READ_TIMEOUT, link.timer.read_nothing(&link.context));
             if !matches!(read.await, Ok(Ok(()))) {
                 link.timer.raise_doubt(false);
@@ -108,15 +112,21 @@ async fn play_rounds(link: &Link) {
             .leader()
             .and_then(|it| it.leadership.confirmation.read(|it| *it));
         let has_slow_lease = lease.is_some_and(|it| it.round_trip > SLOW_LEASE);
-        if doubt.is_none() && is_well && !has_slow_lease && !has_lost_leader(link) {
+        let began = host.now();
+        let cores_to_beat = processor::cores_to_beat(link).await;
+        let has_cause = has_slow_lease || has_lost_leader(link) || cores_to_beat.is_some();
+        if doubt.is_none() && is_well && !has_cause {
             continue;
         }
-        // A narrow link shows only in a large read, even once the load has left it.
-        is_large = doubt == Some(true) || is_large && !is_well;
-        let began = host.now();
-        let round = play_round(link, is_large).await;
+        // A narrow link shows only in a large read, even once the load has left it. But queries that
+        // wait for the processor are slow on any link.
+        let is_full = host.cpu_supply().is_some_and(processor::is_full);
+        is_large = doubt == Some(true) && !is_full || is_large && !is_well;
+        is_large &= cores_to_beat.is_none();
+        let played = host.now();
+        let round = play_round(link, is_large, cores_to_beat).await;
         let grace = RENEWAL_GRACE * u32::from(round.has_lost_leader && round.is_lease_renewed);
-        if host.since(began) < GOOD_READ + PEER_TIMEOUT + OVERRUN_MAX + grace {
+        if host.since(played) < GOOD_READ + PEER_TIMEOUT + OVERRUN_MAX + grace {
             conclude(link, &round);
         }
         if !link.health.read(Health::is_well) {
@@ -150,9 +160,20 @@ fn silence(link: &Link) -> Duration {
     earliest.map_or(Duration::ZERO, |it| link.context.host.since(it))
 }
 
-async fn play_round(link: &Link, is_large: bool) -> Round {
+async fn play_round(link: &Link, is_large: bool, cores_to_beat: Option<f64>) -> Round {
     let (context, timer) = (&link.context, &link.timer);
-    let own = timer.read_time(context, is_large).shared();
+    // A bucket that says to slow down is within reach, and it is chance which reads it refuses.
+    let unless_throttled = |time: Option<_>| {
+        context
+            .bucket
+            .is_throttled()
+            .then_some(Duration::ZERO)
+            .or(time)
+    };
+    let own = timer
+        .read_time(context, is_large)
+        .map(unless_throttled)
+        .shared();
     let began = context.host.now();
     let small = async {
         if is_large {
@@ -160,21 +181,32 @@ async fn play_round(link: &Link, is_large: bool) -> Round {
         }
     };
     let ask = async |node| {
-        let reply = link.ask(&node, Request::TimeBucket { is_large }, PEER_TIMEOUT);
+        let asks_cores = cores_to_beat.is_some();
+        let reply = link.ask(
+            &node,
+            Request::TimeBucket {
+                is_large,
+                asks_cores,
+            },
+            PEER_TIMEOUT,
+        );
         match reply.await {
             Some(Reply::Timed {
                 read_time,
                 is_in_touch,
+                cores,
             }) => Some(Peer {
                 node,
                 read_time,
                 is_in_touch,
+                cores,
             }),
             _ => None,
         }
     };
     let peers = async {
-        if !has_lost_leader(link) && matches!(timeout(GOOD_READ, own.clone()).await, Ok(Some(_))) {
+        let has_cause = has_lost_leader(link) || cores_to_beat.is_some();
+        if !has_cause && matches!(timeout(GOOD_READ, own.clone()).await, Ok(Some(_))) {
             return Vec::new();
         }
         // Those that could take over its work, if there are any.
@@ -195,6 +227,7 @@ async fn play_round(link: &Link, is_large: bool) -> Round {
         has_lost_leader: has_lost_leader(link),
         is_lease_renewed: is_lease_renewed(link),
         is_holder_out_of_reach,
+        cores_to_beat,
         peers,
     }
 }
@@ -207,7 +240,10 @@ async fn silent_holder(link: &Link) -> Option<String> {
         address,
         ..link.node()
     };
-    let request = Request::TimeBucket { is_large: false };
+    let request = Request::TimeBucket {
+        is_large: false,
+        asks_cores: false,
+    };
     let reply = link.ask(&holder, request, PEER_TIMEOUT).await;
     reply.is_none().then_some(holder.address)
 }
@@ -236,7 +272,9 @@ fn conclude(link: &Link, round: &Round) {
     metrics::gauge!("stratum_node_sick").set(u8::from(after.is_some()));
     match after {
         _ if after == before => {}
-        Some(ailment) => tracing::warn!(read_time = ?round.read_time, "not ready: {ailment}"),
+        Some(ailment) => {
+            tracing::warn!(read_time = ?round.read_time, "not ready: {ailment}")
+        }
         None => tracing::info!("ready again: this node is as well off as its peers"),
     }
 }

@@ -21,6 +21,7 @@ pub struct Peer {
     pub node: NodeInfo,
     pub read_time: Option<Duration>,
     pub is_in_touch: bool,
+    pub cores: Option<f64>,
 }
 
 pub struct Round {
@@ -31,6 +32,8 @@ pub struct Round {
     pub is_lease_renewed: bool,
     /// Whether the lease's holder does not answer, though it goes on renewing and nobody is taking over.
     pub is_holder_out_of_reach: bool,
+    /// If it lacks its cores: how many a peer must be able to get, to be better off.
+    pub cores_to_beat: Option<f64>,
     /// Each that was asked, or `None` if it did not answer.
     pub peers: Vec<Option<Peer>>,
 }
@@ -43,6 +46,8 @@ pub enum Ailment {
     SlowBucket,
     #[error("this node is cut off from the catalog's leader")]
     CutOff,
+    #[error("this node gets much less of its processor than others do")]
+    Starved,
 }
 
 /// The default is a node that is well.
@@ -55,9 +60,21 @@ pub struct Health {
     /// In a row, in which the bucket did not answer, whatever it did for others.
     silent_rounds: u32,
     better_peers: Vec<NodeInfo>,
+    /// In the last round, while most of its peers were not.
+    was_starved: bool,
 }
 
 impl Round {
+    fn has_more_cores(&self, peer: &Peer) -> bool {
+        self.cores_to_beat.is_some() && peer.cores > self.cores_to_beat
+    }
+
+    /// Only beside a majority of query nodes that are better off, so that nodes which are all slow all stay.
+    fn is_starved(&self) -> bool {
+        let peers = (self.peers.iter().flatten()).filter(|it| it.cores.is_some());
+        2 * peers.clone().filter(|it| self.has_more_cores(it)).count() > peers.count()
+    }
+
     fn is_better_off(&self, peer: &Peer) -> bool {
         let is_quicker = |theirs| match self.read_time {
             Some(own) => own > 2 * theirs + MARGIN,
@@ -81,7 +98,7 @@ impl Round {
         if self.has_lost_leader && others_go_on || is_alone && !self.reaches_bucket {
             Some(Ailment::CutOff)
         } else if !peers.any(|peer| self.is_better_off(peer)) {
-            None
+            self.is_starved().then_some(Ailment::Starved)
         } else if self.reaches_bucket {
             Some(Ailment::SlowBucket)
         } else {
@@ -97,6 +114,7 @@ impl Health {
         } else {
             self.silent_rounds + 1
         };
+        self.was_starved = round.is_starved();
         let Some(ailment) = round.ailment() else {
             self.good_rounds += 1;
             if self.ailment.is_none() || self.good_rounds >= ROUNDS {
@@ -108,21 +126,18 @@ impl Health {
             return;
         };
         (self.bad_rounds, self.good_rounds) = (self.bad_rounds + 1, 0);
-        let needed = if ailment == Ailment::SlowBucket {
-            SLOW_ROUNDS
-        } else {
-            ROUNDS
+        let needed = match ailment {
+            Ailment::SlowBucket | Ailment::Starved => SLOW_ROUNDS,
+            Ailment::NoBucket | Ailment::CutOff => ROUNDS,
         };
         // That takes longer to tell than any other round, and is as sure as two.
         let is_certain = ailment == Ailment::CutOff && round.is_holder_out_of_reach;
         if is_certain || self.bad_rounds >= needed {
             self.ailment = Some(ailment);
         }
-        let better = round
-            .peers
-            .iter()
-            .flatten()
-            .filter(|peer| round.is_better_off(peer));
+        let better = round.peers.iter().flatten().filter(|peer| {
+            round.is_better_off(peer) || round.is_starved() && round.has_more_cores(peer)
+        });
         self.better_peers = better.map(|peer| peer.node.clone()).collect();
     }
 
@@ -137,6 +152,10 @@ impl Health {
     /// Not even in doubt.
     pub(super) fn is_well(&self) -> bool {
         self.bad_rounds == 0 && self.silent_rounds == 0
+    }
+
+    pub(super) fn was_starved(&self) -> bool {
+        self.was_starved || self.ailment == Some(Ailment::Starved)
     }
 
     /// Known from the first bad round on, since passing a query on is cheap.
