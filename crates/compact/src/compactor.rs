@@ -143,9 +143,14 @@ impl Compactor {
         let situation = self.situation().await?;
         let first_version = *(self.first_version).get_or_insert(situation.snapshot.version());
         let keep_since = situation.snapshot.dropped_before();
-        let plan = self.planner.plan(situation).await;
+        let mut plan = self.planner.plan(situation).await;
         if let Some(given_up) = plan.given_up {
             self.watchlist.note_given_up(given_up);
+        }
+        if self.worker.store.is_throttled() {
+            // Later merges go one at a time.
+            let mut has_room = (self.running.values()).all(|it| it.job.is_awaited_by_queries());
+            (plan.jobs).retain(|it| it.is_awaited_by_queries() || std::mem::take(&mut has_room));
         }
         let running = self.running.values().map(Running::slot).collect();
         let (admitted, queue) = slots::admit(plan.jobs, running, self.config, plan.live_since);

@@ -25,6 +25,9 @@ const REQUESTS_MAX: usize = 4096;
 /// How long a batch gathers requests in an overload. Each file costs the processor an upload and two
 /// calls to the leader, and by then acks take longer than this anyway.
 const LINGER_IN_OVERLOAD: Duration = Duration::from_millis(500);
+/// The same while the bucket throttles. Each file takes about ten requests to commit, follow and merge,
+/// which people's queries then lack.
+const LINGER_WHEN_THROTTLED: Duration = Duration::from_secs(1);
 
 pub(crate) struct Batcher {
     pub flusher: Flusher,
@@ -103,6 +106,9 @@ impl Batcher {
         if pressure.calls_for_degraded_flush(began) {
             waits.usual = waits.usual.max(LINGER_IN_OVERLOAD);
             waits.urgent = waits.usual;
+        }
+        if self.flusher.store.is_throttled() {
+            waits.usual = waits.usual.max(LINGER_WHEN_THROTTLED);
         }
         metrics::gauge!("stratum_ingest_linger_seconds").set(waits.usual);
         let deadline = began + if is_fast { waits.urgent } else { waits.usual };

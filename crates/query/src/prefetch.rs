@@ -123,6 +123,7 @@ async fn keep(resources: &Resources, file: &Entry) {
 
 async fn open(resources: &Resources, entry: &Entry) -> Result<()> {
     let (footers, reads) = (&resources.footers, &Reads::default());
+    reads.hedge_sparingly();
     match entry.object.kind {
         Kind::Timeline | Kind::Tombstones => {}
         Kind::Index => drop(footers.index(entry, reads).await?),

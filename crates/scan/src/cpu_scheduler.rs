@@ -167,7 +167,10 @@ impl CpuScheduler {
             on_peers_nanos: AtomicU64::new(0),
             allowance_nanos: AtomicU64::new(nanos(self.large)),
             least_nanos: AtomicU64::new(0),
-            standing: Arc::default(),
+            standing: Arc::new(Standing {
+                is_background: (class == Class::Background).into(),
+                ..Standing::default()
+            }),
             waits,
             permits: Arc::new(Semaphore::new(self.cores)),
         })
@@ -268,6 +271,7 @@ impl Account {
     pub fn raise_to(&self, class: Class, age: Duration) {
         // Upkeep has no bound on its size, which no query may escape.
         (self.class).fetch_max(class.min(Class::Person) as usize, Relaxed);
+        (self.standing.is_background).fetch_and(class == Class::Background, Relaxed);
         let earlier = age.saturating_sub(self.began.elapsed());
         self.earlier_nanos
             .fetch_max(earlier.as_nanos() as u64, Relaxed);

@@ -21,6 +21,7 @@ use crate::{
     folder::{Folder, Root},
     foreign::SkipForeignKeys,
     providers::{Builder, ENDPOINT_VARIABLES, Provider},
+    slow_downs::{CountSlowDowns, SlowDowns},
     transfer::Transfers,
     write_rate::{PaceWrites, WriteLimit},
 };
@@ -36,6 +37,7 @@ pub(crate) struct Backend {
     pub folder: Option<Arc<Root>>,
     pub provider: Provider,
     pub write_limit: WriteLimit,
+    pub slow_downs: Arc<SlowDowns>,
     pub remote: Option<Remote>,
     /// How long a first attempt may stay silent before it is given up.
     pub timeout: Duration,
@@ -98,6 +100,7 @@ impl Backend {
             folder: None,
             provider: Provider::default(),
             write_limit: WriteLimit::default(),
+            slow_downs: Arc::default(),
             remote: None,
             // Five times S3's p99 for a first byte: by then a new attempt is likelier to answer
             // than the old one.
@@ -155,12 +158,15 @@ impl Backend {
         // busier runtime.
         let last_date = LastDate::default();
         let write_limit = WriteLimit::default();
+        let name = format!("{}://{location}", provider.scheme());
+        let slow_downs = SlowDowns::of(&name);
         let transfers = |connector, is_for_data| {
             let transfers = Transfers {
                 connector,
                 is_for_data,
             };
-            SkipForeignKeys(Check404(PaceWrites(transfers, write_limit.clone())))
+            let paced = PaceWrites(transfers, write_limit.clone());
+            SkipForeignKeys(Check404(CountSlowDowns(paced, slow_downs.clone())))
         };
         let connector: Arc<dyn HttpConnector> = match Handle::try_current() {
             Ok(runtime) => Arc::new(SpawnedReqwestConnector::new(runtime)),
@@ -171,11 +177,12 @@ impl Backend {
         let for_data = transfers(Arc::new(ReqwestConnector::default()), true);
         let data = authentic(builder.client(for_data, 0, idle_connections_max)?);
         Ok(Self {
-            name: format!("{}://{location}", provider.scheme()),
+            name,
             control,
             last_date,
             provider,
             write_limit,
+            slow_downs,
             remote: Some(Remote {
                 builder,
                 prefix,

@@ -99,6 +99,10 @@ impl Bucket {
         }
     }
 
+    pub fn is_throttled(&self) -> bool {
+        self.budget.is_limited() || self.backend.slow_downs.is_throttled()
+    }
+
     /// An attempt that is late may be on a dead connection or on a narrow link. So the first three
     /// are cut off and repeated, and the last goes on for as long as the bucket answers a HEAD.
     ///
@@ -112,7 +116,10 @@ impl Bucket {
     /// The slower upload is dropped before this returns, so nothing is sent once the object may be committed. What the
     /// bucket has received of it may still land, as may any attempt that was cut off.
     pub async fn put_hedged(&self, object: &ObjectName, bytes: Bytes) -> Result<()> {
-        if self.backend.folder.is_some() || self.backend.write_limit.was_met() {
+        if self.backend.folder.is_some()
+            || self.backend.write_limit.was_met()
+            || self.is_throttled()
+        {
             return self.put(object, bytes).await;
         }
         let (outcome, _) = self.uploads.race(|| self.put(object, bytes.clone())).await;
@@ -199,7 +206,7 @@ impl Bucket {
         let attempt = |timeout: Duration| {
             let range = range.clone();
             async move {
-                self.budget.spend(reads).await?;
+                self.budget.spend(reads).await.map_err(Failure::GivenUp)?;
                 let _permit = self.gets_in_flight.acquire().await;
                 let deadline = timeout * SLOW_BODY_FACTOR
                     + transfer_time_max((range.end - range.start) as usize);
@@ -313,7 +320,7 @@ impl Bucket {
 
     /// A disk has no tail that a second read would miss, and a throttled bucket has no request to spare.
     fn hedger(&self, reads: &Reads) -> Option<&Hedger> {
-        if self.backend.folder.is_some() || self.budget.is_limited() {
+        if self.backend.folder.is_some() || self.is_throttled() {
             return None;
         }
         let in_flight = self.backend.gets_in_flight_max - self.gets_in_flight.available_permits();

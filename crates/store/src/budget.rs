@@ -4,8 +4,9 @@
 //! then a little under what it served, and grows: slowly at first, near the rate that was refused,
 //! and ever faster, as in TCP CUBIC. After ten seconds without a cut it is lifted.
 //!
-//! GETs over the limit wait, those of the query that has read least first, and among equals those
-//! of the oldest, so that a query which has begun gets to finish. The catalog and writes never
+//! GETs over the limit wait. People's go before those of scans and of background work, then those of the
+//! query that has read least, and then those of the oldest, so that one which has begun gets to finish.
+//! The catalog and writes never
 //! wait: what they use is not served to GETs, so the budget is what they leave over.
 
 use std::{
@@ -45,6 +46,8 @@ const LIFTED_AFTER: Duration = Duration::from_secs(10);
 /// Unused budget is kept for this long.
 const BURST: Duration = Duration::from_millis(100);
 const RELEASE_INTERVAL: Duration = Duration::from_millis(5);
+/// After so many of those, the GETs that people have begun to wait for move up.
+const RELEASES_PER_PROMOTION: u64 = 20;
 
 /// With the runtime that it was made on. That of a waiter may be starved.
 pub(crate) struct Budget(Mutex<State>, Option<Handle>);
@@ -52,10 +55,18 @@ pub(crate) struct Budget(Mutex<State>, Option<Handle>);
 struct State {
     sample: Sample,
     limit: Option<Limit>,
-    /// By rank, the query's arrival, and its own arrival. Only [`Budget::release`] takes from it,
-    /// and runs for as long as it is not empty.
-    waiting: BTreeMap<(Option<u32>, u64, u64), oneshot::Sender<()>>,
+    /// Only [`Budget::release`] takes from it, and runs for as long as it is not empty.
+    waiting: BTreeMap<Place, (oneshot::Sender<()>, Reads)>,
     arrivals: u64,
+    last_served: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    can_wait: bool,
+    rank: Option<u32>,
+    query: u64,
+    arrival: u64,
 }
 
 /// The bucket's latest replies.
@@ -81,15 +92,17 @@ impl Default for Budget {
             limit: None,
             waiting: BTreeMap::new(),
             arrivals: 0,
+            last_served: Instant::now(),
         };
         Self(state.into(), Handle::try_current().ok())
     }
 }
 
 impl Budget {
-    /// Waits until one GET may be sent, or fails if too many others are ahead of it.
+    /// Waits until one GET may be sent, which for a person's may be until the query's deadline. Any other fails
+    /// if too many are ahead of it, and all do if the bucket serves none.
     pub async fn spend(self: &Arc<Self>, reads: &Reads) -> Result<()> {
-        let turn = {
+        let mut turn = {
             let mut state = self.0.lock();
             if state.waiting.is_empty() {
                 if state.take_token() {
@@ -100,23 +113,37 @@ impl Budget {
             }
             let (sender, turn) = oneshot::channel();
             state.arrivals += 1;
-            let key = (fourfolds(reads), reads.arrival(), state.arrivals);
-            state.waiting.insert(key, sender);
+            let place = Place {
+                can_wait: reads.can_wait(),
+                rank: fourfolds(reads),
+                query: reads.arrival(),
+                arrival: state.arrivals,
+            };
+            state.waiting.insert(place, (sender, reads.clone()));
             turn
         };
         metrics::counter!("stratum_store_delayed_gets_total").increment(1);
-        match timeout(SLOW_DOWN_TIMEOUT, turn).await {
-            Ok(Ok(())) => Ok(()),
-            _ => Err(StoreError::SlowDown(
-                "this node wants more GETs than it is allowed".to_owned(),
-            )),
+        let is_served = || self.0.lock().last_served.elapsed() < SLOW_DOWN_TIMEOUT;
+        loop {
+            match timeout(SLOW_DOWN_TIMEOUT, &mut turn).await {
+                Ok(Ok(())) => return Ok(()),
+                Err(_) if !reads.can_wait() && is_served() => {}
+                _ => {
+                    let cause = "this node wants more GETs than it is allowed";
+                    return Err(StoreError::SlowDown(cause.to_owned()));
+                }
+            }
         }
     }
 
     /// Takes the outcome of every GET.
     pub fn observe<T>(&self, object: &ObjectName, reply: &Result<T>) {
         let mut state = self.0.lock();
-        state.advance(Instant::now());
+        let now = Instant::now();
+        state.advance(now);
+        if reply.is_ok() {
+            state.last_served = now;
+        }
         let sample = &mut state.sample;
         match reply {
             Ok(_) => sample.served += 1,
@@ -129,17 +156,20 @@ impl Budget {
     }
 
     pub fn is_limited(&self) -> bool {
-        self.0.lock().limit.is_some()
+        (self.0.lock().limit.as_ref()).is_some_and(|it| it.cut.elapsed() < LIFTED_AFTER)
     }
 
     async fn release(self: Arc<Self>) {
-        loop {
+        for release in 1u64.. {
             sleep(RELEASE_INTERVAL).await;
             let mut state = self.0.lock();
+            if release.is_multiple_of(RELEASES_PER_PROMOTION) {
+                state.promote();
+            }
             // One whose query has ended costs nothing.
-            while let Some(is_gone) = state.waiting.values().next().map(|it| it.is_closed())
+            while let Some(is_gone) = state.waiting.values().next().map(|it| it.0.is_closed())
                 && (is_gone || state.take_token())
-                && let Some((_, waiter)) = state.waiting.pop_first()
+                && let Some((_, (waiter, _))) = state.waiting.pop_first()
             {
                 let _ = waiter.send(());
             }
@@ -151,6 +181,18 @@ impl Budget {
 }
 
 impl State {
+    /// It also forgets those that have been given up, which might never come to the front.
+    fn promote(&mut self) {
+        let has_changed = |place: &Place, (waiter, reads): &mut (oneshot::Sender<()>, Reads)| {
+            waiter.is_closed() || place.can_wait && !reads.can_wait()
+        };
+        let changed = Vec::from_iter(self.waiting.extract_if(.., has_changed));
+        for (mut place, waiting) in changed.into_iter().filter(|it| !it.1.0.is_closed()) {
+            place.can_wait = false;
+            self.waiting.insert(place, waiting);
+        }
+    }
+
     fn take_token(&mut self) -> bool {
         let now = Instant::now();
         self.advance(now);

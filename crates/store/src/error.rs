@@ -68,7 +68,7 @@ pub(crate) fn says_no_bucket(reply: &str) -> bool {
 }
 
 /// The client gives a reply's status and code only as text. A 503 with another code is an outage.
-fn says_slow_down(cause: &str) -> bool {
+pub(crate) fn says_slow_down(cause: &str) -> bool {
     [
         "status code: 429",
         "<Code>SlowDown",

@@ -42,6 +42,7 @@ mod providers;
 mod reader;
 mod reads;
 mod retry;
+mod slow_downs;
 mod throttle;
 mod transfer;
 mod waits;
@@ -177,6 +178,11 @@ impl Store {
     /// Whether the bucket has been seen to take only one write a second to a name.
     pub fn limits_rewrites(&self) -> bool {
         self.bucket.backend.write_limit.was_met()
+    }
+
+    /// Whether the bucket has lately told this process to slow down, so that requests are worth saving.
+    pub fn is_throttled(&self) -> bool {
+        self.bucket.is_throttled()
     }
 
     /// Whether a GET crosses the network, and so takes tens of milliseconds.

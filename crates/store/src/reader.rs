@@ -43,8 +43,11 @@ pub(crate) struct Reader {
     pub bucket: Arc<Bucket>,
     runtime: Option<Handle>,
     /// For each extent on its way: the GET that brings it, and its place among that GET's extents.
-    in_flight: Mutex<AHashMap<Key, (WeakShared<Fetched>, usize)>>,
+    in_flight: Mutex<AHashMap<Key, InFlight>>,
 }
+
+/// With the reads that started it, if those may be kept waiting by the budget.
+type InFlight = (WeakShared<Fetched>, usize, Option<Reads>);
 
 impl Reader {
     pub fn new(bucket: Arc<Bucket>) -> Self {
@@ -214,10 +217,14 @@ impl Read<'_> {
         // Dropping the last handle on a GET takes the lock, so these outlive it.
         let (mut joined, mut new) = (Vec::new(), Vec::new());
         let mut sources: Vec<Source> = Vec::new();
+        let starter = Some(self.reads).filter(|it| it.can_wait());
         let mut in_flight = self.reader.in_flight.lock();
         for &index in indices {
             let under_way = in_flight.get(&self.key(index));
-            match under_way.and_then(|(get, place)| Some((get.upgrade()?, *place))) {
+            if let Some((_, _, Some(starter))) = under_way {
+                starter.inherit(self.reads);
+            }
+            match under_way.and_then(|(get, place, _)| Some((get.upgrade()?, *place))) {
                 Some((get, place)) => joined.push((get, (index, place))),
                 None => new.push((self.extents[index], index)),
             }
@@ -229,7 +236,7 @@ impl Read<'_> {
             let (get, mut places) = (self.get(extents), Vec::new());
             for (place, (&extent, askers)) in extents.iter().zip(&mut askers).enumerate() {
                 let handle = get.downgrade().expect("not polled yet");
-                in_flight.insert(self.key.at(extent), (handle, place));
+                in_flight.insert(self.key.at(extent), (handle, place, starter.cloned()));
                 places.extend(askers.iter().map(|it| (it.1, place)));
             }
             sources.push((get, places));

@@ -20,6 +20,8 @@ struct Counts {
     waits: Arc<Waits>,
     is_unpinned: bool,
     hedges_sparingly: AtomicBool,
+    /// Whether one that is not in the background has joined a GET of these.
+    is_awaited: AtomicBool,
 }
 
 #[derive(Debug)]
@@ -36,6 +38,8 @@ struct Priority {
 pub struct Standing {
     /// Whether it gets only what other queries leave.
     pub is_large: AtomicBool,
+    /// Whether nobody waits for it.
+    pub is_background: AtomicBool,
     /// Those that this node has sent for it.
     pub gets: AtomicU64,
     /// Whether its snapshot keeps no object from being deleted. See [`Reads::unpinned`].
@@ -89,6 +93,17 @@ impl Reads {
 
     pub(crate) fn hedges_sparingly(&self) -> bool {
         self.0.hedges_sparingly.load(Relaxed)
+    }
+
+    /// Whether its GETs come last, in a bucket that throttles.
+    pub(crate) fn can_wait(&self) -> bool {
+        let is_background = self.1.standing.is_background.load(Relaxed) || self.hedges_sparingly();
+        self.is_large() || is_background && !self.0.is_awaited.load(Relaxed)
+    }
+
+    /// The `joiner` waits for one of its GETs.
+    pub(crate) fn inherit(&self, joiner: &Self) {
+        (self.0.is_awaited).fetch_or(!joiner.can_wait(), Relaxed);
     }
 
     pub fn requests(&self) -> u64 {

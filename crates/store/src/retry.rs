@@ -2,8 +2,6 @@
 
 use std::{pin::pin, time::Duration};
 
-use tokio::time::Instant;
-
 use crate::error::{Result, StoreError};
 
 /// With the pauses below, an outage that answers at once is reported after about two seconds.
@@ -25,6 +23,8 @@ const SLOW_DOWN_PAUSE_MAX: Duration = Duration::from_secs(1);
 pub(crate) enum Failure {
     TimedOut,
     Error(StoreError),
+    /// It has waited for as long as all attempts may.
+    GivenUp(StoreError),
 }
 
 impl<E: Into<StoreError>> From<E> for Failure {
@@ -66,12 +66,14 @@ pub(crate) async fn retry_unless<T, F: Future<Output = Result<T, Failure>>>(
     attempt: impl Fn(Duration) -> F,
 ) -> Result<T> {
     let (mut attempts, mut timeouts, mut pause) = (0, 0, PAUSE_FIRST);
-    let began = Instant::now();
+    // Not the time that has passed, most of which may have been a wait for the budget.
+    let mut paused = Duration::ZERO;
     loop {
         metrics::counter!("stratum_store_requests_total", "operation" => operation).increment(1);
         let error = match attempt(timeout).await {
             Ok(value) => return Ok(value),
             Err(Failure::Error(error)) => error,
+            Err(Failure::GivenUp(error)) => return Err(error),
             Err(Failure::TimedOut) => {
                 let error = StoreError::Unavailable(format!(
                     "no answer to a {operation} within {timeout:.1?}"
@@ -84,7 +86,7 @@ pub(crate) async fn retry_unless<T, F: Future<Output = Result<T, Failure>>>(
         metrics::counter!("stratum_store_failures_total", "operation" => operation).increment(1);
         let (is_hopeless, pause_max) = if matches!(error, StoreError::SlowDown(_)) {
             pause = pause.max(SLOW_DOWN_PAUSE_MIN);
-            (began.elapsed() >= SLOW_DOWN_TIMEOUT, SLOW_DOWN_PAUSE_MAX)
+            (paused >= SLOW_DOWN_TIMEOUT, SLOW_DOWN_PAUSE_MAX)
         } else {
             attempts += 1;
             let is_spent = attempts == ATTEMPTS_MAX || timeouts == TIMEOUTS_MAX;
@@ -96,6 +98,7 @@ pub(crate) async fn retry_unless<T, F: Future<Output = Result<T, Failure>>>(
         tracing::debug!(operation, attempts, %error, "asking the object store again");
         // Requests that were throttled together must not return together.
         tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
+        paused += pause;
         pause = pause_max.min(pause * 2);
     }
 }

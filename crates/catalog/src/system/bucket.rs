@@ -104,6 +104,10 @@ impl Bucket for StoreBucket {
         self.store.last_date()
     }
 
+    fn is_throttled(&self) -> bool {
+        self.store.is_throttled()
+    }
+
     async fn read(&self, path: &str) -> Result<Option<(Bytes, Tag)>> {
         let get = || {
             let (store, path) = (self.store.clone(), path.into());

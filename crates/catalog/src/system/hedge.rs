@@ -38,9 +38,12 @@ impl Hedge {
         self.wanted.clone()
     }
 
-    /// A bucket that takes one write a second to a name would only refuse the second.
+    /// A bucket that takes one write a second to a name would only refuse the second, and one that
+    /// throttles has none to spare.
     fn is_on(&self) -> bool {
-        Arc::strong_count(&self.wanted) > 1 && !self.store.limits_rewrites()
+        Arc::strong_count(&self.wanted) > 1
+            && !self.store.limits_rewrites()
+            && !self.store.is_throttled()
     }
 
     /// Makes the `request`, twice if hedging is on and it `is_of_commit`.

@@ -122,3 +122,47 @@ async fn one_throttled_object_does_not_slow_the_others() {
     query(&nodes[0], 0..1, &Reads::default()).await.unwrap();
     assert!(!nodes[0].bucket.budget.is_limited());
 }
+
+fn in_background() -> Reads {
+    let standing = crate::Standing {
+        is_background: true.into(),
+        ..Default::default()
+    };
+    Reads::of_query(Arc::default(), standing.into())
+}
+
+#[tokio::test(start_paused = true)]
+async fn people_pass_background_work_even_for_a_get_that_it_began() {
+    let (bucket, nodes) = cluster(1).await;
+    bucket.limit_rate(Some(50.0));
+    let node = &nodes[0];
+    let panels = join_all((0..100).map(|panel| async move {
+        query(node, panel * 10..panel * 10 + 10, &in_background()).await
+    }));
+    let people = async {
+        sleep(3 * SECOND).await;
+        for first in [990, 950, 900] {
+            assert!(node.bucket.budget.0.lock().waiting.len() > 300);
+            let outcome = timeout(
+                2 * SECOND,
+                query(node, first..first + 10, &Reads::default()),
+            )
+            .await;
+            assert_eq!(outcome, Ok(Ok(())));
+        }
+    };
+    let (panels, ()) = tokio::join!(panels, people);
+    assert!(panels.iter().any(Result::is_err) && panels.iter().any(Result::is_ok));
+}
+
+#[tokio::test(start_paused = true)]
+async fn people_wait_for_as_long_as_the_bucket_serves_some_gets() {
+    let (bucket, nodes) = cluster(1).await;
+    bucket.limit_rate(Some(50.0));
+    let (node, began) = (&nodes[0], Instant::now());
+    let people = (0..100).map(|person| async move {
+        query(node, person * 10..person * 10 + 10, &Reads::default()).await
+    });
+    assert_eq!(try_join_all(people).await.map(drop), Ok(()));
+    assert!(began.elapsed() > SLOW_DOWN_TIMEOUT);
+}

@@ -56,10 +56,13 @@ impl Timer {
         result.and_then(|(_, read_time)| read_time)
     }
 
-    /// `None` if the bucket does not answer in time.
+    /// `None` if the bucket does not answer in time, or has no request to spare.
     pub(super) async fn read_time(&self, context: &Context, is_large: bool) -> Option<Duration> {
         let attempt = async |number| {
             sleep(ATTEMPT_PERIOD * number).await;
+            if context.bucket.is_throttled() {
+                return Err(CatalogError::unavailable("the bucket says to slow down"));
+            }
             let began = context.host.now();
             if !is_large {
                 self.read_nothing(context).await?;
