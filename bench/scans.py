@@ -104,15 +104,15 @@ def serving(args: argparse.Namespace, variables: dict[str, str], cores: list[int
 
 
 @contextmanager
-def live_company(args: argparse.Namespace, *query_flags: str) -> Iterator[tuple[Server, Server]]:
-    """Yields a writer and a query node, which hold an hour of 3,000 services' lifelike records while more arrive."""
+def live_company(args: argparse.Namespace, *query_flags: str, benchmark: str = "wide") -> Iterator[tuple[Server, Server]]:
+    """Yields a writer and a query node, which hold an hour of the benchmark's records while more arrive."""
     with (
         tempfile.TemporaryDirectory() as folder,
         bucket(args, folder) as variables,
         serving(args, variables, args.cores[4:], "--role=ingest,compact,catalog") as writer,
         serving(args, variables, args.cores[:4], "--role=query", "--cache-size=2GiB", *query_flags) as querier,
     ):
-        data = ["--benchmark=wide", f"--records={args.records}", "--span=1h", f"--rate={args.rate}", "--settle-max=30s"]
+        data = [f"--benchmark={benchmark}", f"--records={args.records}", "--span=1h", f"--rate={args.rate}", "--settle-max=30s"]
         sender = [args.lab, "bench", f"--url={querier.url}", f"--ingest-url={writer.url}", "--engineers=0", "--duration=1d", *data]
         with running(pinned(args.cores[8:], sender), "measuring"):
             yield writer, querier

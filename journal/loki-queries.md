@@ -35,14 +35,14 @@ Selectors, line filters and the tests of stored labels still become plain predic
 Loki's windows are `(t - range, t]`, and our periods are `[start, end)`. A bucket whose origin is 1 ns is exact, and no summary can answer it. Ignoring the difference is wrong for every sender whose times are whole seconds.
 
 So a chart is two requests: the counts by period, and the rows whose time is exactly an edge, which are then moved. The second reads the time column of each row group that spans an edge. That is at most one group for each edge and service (computed), but on a wide selector and a short step it is a scan of the time column of everything.
-A count of the rows that lie exactly on the start of each period, in rollups and summaries, would remove that request. It is the first thing to do for speed.
+[Summaries now rule out most of those edges](loki-from-summaries.md).
 
 ## A name can stand for many keys
 
 `k8s_pod_name` may be `k8s.pod.name`, `k8s_pod_name` or `k8s/pod-name`, and nothing lists the keys that are stored. Trying every spelling takes 4^n columns and still misses some. Sampling the keys would be nearly right.
 
 One count, from summaries, asks whether any selected row lacks the two usual spellings. If none does, the label is those columns. Otherwise the scalar looks in the whole map, which is exact and slow. It is slow whenever some selected stream simply lacks the label.
-`labels` and `series` have the same trouble, and read the resource of every row. Both need summaries to list their streams.
+`labels` and `series` had the same trouble, and read the resource of every row. [Summaries now list their streams](loki-from-summaries.md) for both.
 
 ## What was measured
 

@@ -107,3 +107,13 @@ One scan was given up with nothing to show. Before the loss the five surviving n
 
 So the registrars lacked processor in the third run: the busier one used over 2 of its 4 cores, half of that in the kernel, and the host took half of the other's. **The target of 1 s is still missed.** The longest tail is now encoding,
 presumably because it shares its priority with live merges and summaries, which come in bursts of several threads. That was not tried. The two clusters took 120 core-hours, of which about 45 were idle.
+
+## The fifth run: homes on a real network
+
+**The questions,** written before it. [Homes](homes.md) send most of a query's work across the network, and the replay's is loopback. [Acks were shortened](quick-acks.md) only in a model, and one machine cannot write at the full rate.
+
+1. What is the acks' p99 at 1.9M records a second now, and how many cores do the writers use?
+2. With real writers and a real network, are people's waits as in the replay? If not, where is it still too kind?
+3. What does the loss of a query node cost, now that every query depends on every home?
+
+The fourth run's layout is kept, so that the two can be compared. It is the smallest that has held the rate.

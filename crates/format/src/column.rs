@@ -27,7 +27,7 @@ impl Column {
 }
 
 /// This resource attribute is also the `host` column, from which Stratum reads it.
-pub(crate) const HOST_KEY: &str = "host.name";
+pub const HOST_KEY: &str = "host.name";
 pub(crate) const SERVICE_KEY: &str = "service.name";
 
 /// One of a row's two sets of attributes.

@@ -28,7 +28,7 @@ pub mod tokens;
 mod tombstones;
 
 pub use bloom::Bloom;
-pub use column::{AttributeMap, Column, Fixed, Storage};
+pub use column::{AttributeMap, Column, Fixed, HOST_KEY, Storage};
 pub use data::{
     Described, EqualRows, FlushOptions, Footer, Group, GroupReader, MergeOptions, RowHashes,
     Segment, check_file, describe, encode_file, encode_flush, encode_flush_with,

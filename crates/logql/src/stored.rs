@@ -26,6 +26,9 @@ pub const PUSHED_KEYS: &str = "stratum.pushed_keys";
 /// Is among those if the stream has the label `host.name`, which a node may also add by itself.
 pub const PUSHED_HOST: &str = "@host.name";
 
+/// A resource's key that is longer gives no label, since summaries do not have it.
+pub const STREAM_KEY_BYTES_MAX: usize = 255;
+
 pub const SERVICE_NAME: &str = "service_name";
 pub const DETECTED_LEVEL: &str = "detected_level";
 /// The `detected_level` of a log that has no level.
@@ -120,7 +123,9 @@ impl<'a> Cells<'a> {
         let host = fixed(Fixed::Host).filter(|_| was_sent(PUSHED_HOST));
         let resource = (self.resource.iter().copied()).chain(host.map(|it| ("host.name", it)));
         let stream = named(
-            resource.filter(|it| !it.1.is_empty() && it.0 != SERVICE_NAME),
+            resource.filter(|it| {
+                !it.1.is_empty() && it.0 != SERVICE_NAME && it.0.len() <= STREAM_KEY_BYTES_MAX
+            }),
             names,
         );
         let service = fixed(Fixed::Service).filter(|it| !it.is_empty());

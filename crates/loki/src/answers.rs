@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use axum::response::Response;
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
 use schemars::JsonSchema;
 use serde::Serialize;
@@ -26,6 +26,8 @@ use crate::{
 
 /// Each is a scan.
 const SELECTORS_MAX: usize = 32;
+/// Grafana asks for a selector's size at each edit of a query, and Loki too only estimates it.
+const MEASURED_LINES_MAX: usize = 1000;
 
 /// One request.
 pub struct Asked {
@@ -42,7 +44,7 @@ pub struct IndexStats {
     /// Always 0, since Stratum has none.
     chunks: u64,
     entries: i64,
-    /// Of the lines.
+    /// Of the lines. Beyond 1,000 it is an estimate, from the length of the newest.
     bytes: u64,
 }
 
@@ -120,17 +122,34 @@ impl Asked {
 
     pub async fn index_stats(self) -> Outcome {
         let (selector, span) = (self.selector().map_err(failure)?, self.span(HOUR).await?);
-        let reply = |replier: Replier, streams: Totals| {
+        let times = TimeRange {
+            min: span.start,
+            max: span.end,
+        };
+        let page = Page {
+            times,
+            limit: MEASURED_LINES_MAX,
+            is_backward: true,
+        };
+        let (logs, regexes) = (&selector, &*self.regexes);
+        let scans = move |scanner| async move {
+            let (streams, windows) = ((logs, Wanted::Stream), Windows::of(times));
+            let counted = Counted::scan(&scanner, streams, Detail::None, windows, regexes);
+            try_join(counted, Rows::scan(&scanner, logs, page, regexes)).await
+        };
+        let reply = |replier: Replier, (counted, newest): (Counted, Rows)| {
+            let streams = counted.series().map_err(failure)?;
+            let entries: i64 = streams.values().flatten().map(|it| it.count).sum();
+            let lines = newest.lines().map_err(failure)?;
+            let bytes: u128 = lines.iter().map(|it| it.text.len() as u128).sum();
             replier.bare(&IndexStats {
                 streams: streams.len(),
                 chunks: 0,
-                entries: streams.iter().map(|it| it.1.count).sum(),
-                bytes: streams.iter().map(|it| it.1.value as u64).sum(),
+                entries,
+                bytes: (bytes * entries as u128 / lines.len().max(1) as u128) as u64,
             })
         };
-        let bytes = Detail::Sum(Wanted::Bytes);
-        self.totals(vec![selector], Wanted::Stream, bytes, span, reply)
-            .await
+        self.answer(scans, reply).await
     }
 
     /// The bytes of lines for each combination of the selector's labels, or of `targetLabels`.

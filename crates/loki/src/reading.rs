@@ -13,6 +13,7 @@ use itertools::Itertools;
 use stratum_logql::{
     ERROR, ERROR_DETAILS, Filter, Program, Result, Stage, Task, Wanted,
     stored::{self, DETECTED_LEVEL, PUSHED_KEYS, PUSHED_LINE, SERVICE_NAME, has_one_spelling},
+    unsupported,
 };
 use stratum_model::{Signal, TimeRange};
 use stratum_plan::{
@@ -81,6 +82,9 @@ impl<'a> Reading<'a> {
         (reading.of_every_stream).extend([SERVICE_NAME, DETECTED_LEVEL].map(String::from));
         let mut tests = Vec::new();
         for matcher in &logs.selector {
+            if matcher.name.len() > stored::STREAM_KEY_BYTES_MAX {
+                return Err(unsupported("a selector with a name of over 255 bytes"));
+            }
             let sources = Source::of_stream(&matcher.name);
             let test = predicates::of_matcher(matcher, &sources, regexes)?;
             if reading.has_known_keys(&matcher.name) {
@@ -133,7 +137,7 @@ impl<'a> Reading<'a> {
         let whole = |map| Scalar::Column(Column::Whole(map));
         let of_any_stream = || {
             let resource = whole(AttributeMap::Resource);
-            [resource, Fixed::Host.into(), attribute(PUSHED_KEYS)]
+            [resource, attribute(PUSHED_KEYS)]
         };
         let of_any_metadata = || {
             let fixed = stored::METADATA_COLUMNS.map(Scalar::from);
@@ -163,7 +167,11 @@ impl<'a> Reading<'a> {
             columns.extend([Fixed::Body.into(), attribute(PUSHED_LINE)]);
         }
         let columns = Vec::from_iter(columns.iter().flat_map(Scalar::columns).unique());
-        let is_in_a_map = |column: &&Column| matches!(column, Column::Attribute(map, _) if columns.contains(&Column::Whole(*map)));
+        let is_in_a_map = |column: &&Column| match column {
+            Column::Attribute(map, _) => columns.contains(&Column::Whole(*map)),
+            Column::Fixed(Fixed::Host) => columns.contains(&Column::Whole(AttributeMap::Resource)),
+            _ => false,
+        };
         Ok(Work {
             task,
             program,
@@ -212,6 +220,12 @@ impl Work {
     /// and it is run once for each group.
     pub fn reads_only_labels(&self) -> bool {
         !self.program.reads_line && !(self.columns.iter()).any(|it| matches!(it, Column::Whole(_)))
+    }
+
+    /// Whether summaries have all that it reads: labels that are columns, and the resource.
+    pub fn suits_summaries(&self) -> bool {
+        !self.program.reads_line
+            && !(self.columns).contains(&Column::Whole(AttributeMap::Attributes))
     }
 
     /// For a scan to run on each row.

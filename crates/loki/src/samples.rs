@@ -5,7 +5,7 @@
 //!
 //! Rollups and summaries count periods that have their start and not their end, which is one nanosecond off. So where
 //! they could answer, the pieces are asked for in that form. A second request finds the logs that lie exactly on an edge,
-//! and those are moved to the piece before.
+//! and those are moved to the piece before. Summaries rule out most times for that one too.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -137,6 +137,8 @@ impl Plan {
     ) -> Result<Self> {
         let work = reading.work(series)?;
         let groups_by_columns = *detail == Detail::None && work.reads_only_labels();
+        let moves_edges =
+            *detail == Detail::None && work.suits_summaries() && windows.have_edges_of_periods();
         let mut keys = match groups_by_columns {
             true => Vec::from_iter(work.scalars()),
             false => vec![work.scalar()],
@@ -162,7 +164,7 @@ impl Plan {
             ScanRequest::new(Signal::Logs, times, predicate, output)
         };
         let TimeRange { min, max } = windows.times();
-        let parts = if groups_by_columns && windows.have_edges_of_periods() {
+        let parts = if moves_edges {
             let buckets = windows.buckets(0);
             let form = Form::Pieces(buckets.len(), 1);
             let (min, before_last) = (min - 1, max - 1);
@@ -286,8 +288,8 @@ impl Decoder {
 
     fn merged(&self, mut samples: Vec<Sample>) -> Vec<Sample> {
         samples.sort_by(|a, b| a.time.cmp(&b.time).then(a.value.total_cmp(&b.value)));
-        // Several groups of columns can be one series. Those have no values.
-        if self.work.is_some() {
+        // Several groups of columns can be one series, and logs on an edge are taken away. Those have no values.
+        if self.work.is_some() || self.forms.len() > 1 {
             samples.dedup_by(|later, kept| {
                 let is_same = later.time == kept.time;
                 kept.count += if is_same { later.count } else { 0 };

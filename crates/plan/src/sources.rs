@@ -98,7 +98,7 @@ impl Sources {
     ) -> Self {
         let rollups = RollupPlan::new(request, severities, &cells_in);
         let summaries = match rollups {
-            None => SummaryPlan::new(request),
+            None => SummaryPlan::new(request).or_else(|| SummaryPlan::of_instants(request)),
             Some(_) if charts_many_cells(request, cells_in) => SummaryPlan::new(request)
                 .filter(|it| it.counted == request.times && it.fields.is_empty()),
             Some(_) => None,

@@ -49,6 +49,11 @@ pub(crate) trait Columns {
     /// In the form in which it is stored.
     fn column(&mut self, column: &Column) -> Result<ArrayRef>;
 
+    /// The same, but whole resources may be a dictionary too.
+    fn coded(&mut self, column: &Column) -> Result<ArrayRef> {
+        self.column(column)
+    }
+
     /// Whether each row's body has a phrase, if that is known without reading it.
     fn has_phrase(&self, _: &Arc<Phrase>) -> Option<BooleanArray> {
         None

@@ -179,6 +179,13 @@ impl Columns for Selected {
         Ok(array)
     }
 
+    fn coded(&mut self, column: &Column) -> Result<ArrayRef> {
+        match column {
+            Column::Whole(AttributeMap::Resource) => Ok(Arc::new(self.reader().resources()?)),
+            _ => self.column(column),
+        }
+    }
+
     fn has_phrase(&self, phrase: &Arc<Phrase>) -> Option<BooleanArray> {
         let mut judged = self.judged.iter();
         let found = judged.find(|(other, _)| Arc::ptr_eq(other, phrase));

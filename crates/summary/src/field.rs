@@ -1,6 +1,8 @@
 //! The fields that summaries count by, and how one is written with its value.
 
-use stratum_format::{AttributeMap, Column, Fixed};
+use std::fmt::Write;
+
+use stratum_format::{AttributeMap, Column, Fixed, HOST_KEY};
 
 /// In place of a value's length: the rows have the field, with values that were not kept.
 pub(crate) const HIDDEN: u8 = u8::MAX;
@@ -20,6 +22,8 @@ enum Source {
     Host,
     /// Any attribute whose name has a certain prefix.
     Family,
+    /// All of a resource. It is never written: [`Pair::tells_of`] gathers it.
+    WholeResource,
 }
 
 /// What a summary knows of one field of some rows.
@@ -37,9 +41,25 @@ pub enum FieldValue {
 
 stratum_wire::oneof!(FieldValue { 1 Null, 2 Hidden, 3 Unknown, 4 Text(text) });
 
+impl FieldValue {
+    /// The keys and values of a [`Field::whole_resource`]. There are none unless it is known.
+    pub fn pairs(&self) -> impl Iterator<Item = (&str, &str)> {
+        let mut rest = if let Self::Text(all) = self { all } else { "" };
+        let mut next = move || {
+            let (length, after) = rest.split_once(' ')?;
+            let text;
+            (text, rest) = after.split_at_checked(length.parse().ok()?)?;
+            Some(text)
+        };
+        std::iter::from_fn(move || next().zip(next()))
+    }
+}
+
 impl Field {
     /// Beside the attributes. Of `events`, only whether a span has any is kept.
     pub(crate) const SPAN_COLUMNS: [Fixed; 3] = [Fixed::Name, Fixed::Kind, Fixed::Events];
+    /// Summaries know nothing of a key that is longer.
+    pub const NAME_BYTES_MAX: usize = u8::MAX as usize;
     pub(crate) const VALUE_BYTES_MAX: usize = HIDDEN as usize - 1;
 
     /// `None` if summaries know nothing of the column.
@@ -54,6 +74,16 @@ impl Field {
         }
     }
 
+    /// Every key and value of a resource, but for keys of over [`Self::NAME_BYTES_MAX`]. It is hidden if
+    /// any value is. [`FieldValue::pairs`] reads it.
+    pub fn whole_resource() -> Self {
+        Self::new(Source::WholeResource, "").expect("the name is short")
+    }
+
+    pub(crate) fn of_time() -> Self {
+        Self::new(Source::Column, Fixed::Time.name()).expect("the name is short")
+    }
+
     pub(crate) fn attribute(map: AttributeMap, name: &str) -> Option<Self> {
         match map {
             AttributeMap::Attributes => Self::new(Source::Attributes, name),
@@ -62,7 +92,7 @@ impl Field {
     }
 
     fn new(source: Source, name: &str) -> Option<Self> {
-        (name.len() <= u8::MAX.into()).then(|| Self {
+        (name.len() <= Self::NAME_BYTES_MAX).then(|| Self {
             name: name.as_bytes().into(),
             source,
         })
@@ -70,7 +100,37 @@ impl Field {
 
     /// Whether it is part of a row's stream, and not of its attributes.
     pub fn is_of_stream(&self) -> bool {
-        matches!(self.source, Source::Resource | Source::Host)
+        matches!(
+            self.source,
+            Source::Resource | Source::Host | Source::WholeResource
+        )
+    }
+
+    /// Its value in a label, which has these pairs that [tell of](Pair::tells_of) it.
+    pub(crate) fn value_in<'a>(&self, pairs: impl Iterator<Item = Pair<'a>>) -> FieldValue {
+        if self.source != Source::WholeResource {
+            return (pairs.min_by_key(Pair::is_family)).map_or(FieldValue::Null, |it| it.value());
+        }
+        let mut all = String::new();
+        for Pair {
+            name,
+            value,
+            source,
+        } in pairs
+        {
+            let name = if source == Source::Host as u8 {
+                HOST_KEY.as_bytes()
+            } else {
+                name
+            };
+            let Some(value) = value else {
+                return FieldValue::Hidden;
+            };
+            for text in [name, value].map(String::from_utf8_lossy) {
+                write!(all, "{} {text}", text.len()).expect("a string takes anything");
+            }
+        }
+        FieldValue::Text(all)
     }
 
     pub(crate) fn is_column(&self) -> bool {
@@ -156,6 +216,9 @@ impl<'a> Pair<'a> {
     pub fn tells_of(&self, field: &Field) -> bool {
         match self.is_family() {
             true => field.source == Source::Attributes && family_of(&field.name) == Some(self.name),
+            false if field.source == Source::WholeResource => {
+                [Source::Resource as u8, Source::Host as u8].contains(&self.source)
+            }
             false => self.source == field.source as u8 && *self.name == *field.name,
         }
     }

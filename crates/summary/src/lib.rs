@@ -36,6 +36,7 @@
 mod builder;
 mod duration;
 mod field;
+mod instant;
 mod key;
 mod read;
 mod resolution;
@@ -51,6 +52,7 @@ mod truth;
 pub use builder::{Summarizer, SummaryOptions, Task, summarize};
 pub use duration::{DurationBucket, Longest};
 pub use field::{Field, FieldValue};
+pub use instant::Roundness;
 pub use interner::{Arena, Interner};
 pub use key::Lookup;
 pub use read::{

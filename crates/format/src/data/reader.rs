@@ -1,13 +1,15 @@
 //! Reads columns, or whole records, from the fetched chunks of one row group.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::HashMap, ops::Range, sync::Arc};
 
+use ahash::RandomState;
 use arrow::{
     array::{
         Array, ArrayRef, AsArray, BooleanArray, DictionaryArray, MapBuilder, MapFieldNames,
         StringArray, StringBuilder, TimestampNanosecondArray, new_null_array,
     },
     buffer::BooleanBuffer,
+    compute::take,
     datatypes::{ArrowPrimitiveType, DataType, Int32Type, Int64Type, TimestampNanosecondType},
 };
 use bytes::Bytes;
@@ -179,6 +181,11 @@ impl GroupReader {
             Column::Whole(attribute_map) => self.whole(*attribute_map),
         };
         array.map_err(|damage| damage.of(self.footer.object()))
+    }
+
+    /// The whole resources, with one map for all the rows of a stream.
+    pub fn resources(&self) -> Result<DictionaryArray<Int32Type>, FormatError> {
+        (self.coded_resources()).map_err(|damage| damage.of(self.footer.object()))
     }
 
     /// Needs [`Footer::all_columns`].
@@ -370,28 +377,31 @@ impl GroupReader {
     }
 
     fn whole(&self, attribute_map: AttributeMap) -> Result<ArrayRef, Damage> {
-        let table = self.table(
-            if attribute_map == AttributeMap::Resource {
-                &[Fixed::Host]
-            } else {
-                &[]
-            },
-            &[attribute_map],
-        )?;
-        let names = MapFieldNames {
-            entry: "key_value".into(),
-            key: "key".into(),
-            value: "value".into(),
-        };
-        let mut map = MapBuilder::new(Some(names), StringBuilder::new(), StringBuilder::new());
-        for row in 0..self.rows() {
-            for (key, value) in table.sorted_pairs(attribute_map, row) {
-                map.keys().append_value(key);
-                map.values().append_value(value);
-            }
-            map.append(true)?;
+        if attribute_map == AttributeMap::Resource {
+            let coded = self.coded_resources()?;
+            return Ok(take(coded.values(), coded.keys(), None)?);
         }
-        Ok(Arc::new(map.finish()))
+        maps(
+            &self.table(&[], &[attribute_map])?,
+            attribute_map,
+            0..self.rows(),
+        )
+    }
+
+    fn coded_resources(&self) -> Result<DictionaryArray<Int32Type>, Damage> {
+        let table = self.table(&[Fixed::Host], &[AttributeMap::Resource])?;
+        let (mut codes, mut examples) = (HashMap::with_hasher(RandomState::new()), Vec::new());
+        let code = |row| {
+            *codes
+                .entry(table.resource_identity(row))
+                .or_insert_with(|| {
+                    examples.push(row);
+                    examples.len() as i32 - 1
+                })
+        };
+        let codes = (0..self.rows()).map(code).collect();
+        let maps = maps(&table, AttributeMap::Resource, examples)?;
+        Ok(DictionaryArray::new(codes, maps))
     }
 
     fn table(&self, columns: &[Fixed], attribute_maps: &[AttributeMap]) -> Result<Table, Damage> {
@@ -474,6 +484,27 @@ impl GroupReader {
             pairs,
         })
     }
+}
+
+fn maps(
+    table: &Table,
+    map: AttributeMap,
+    rows: impl IntoIterator<Item = usize>,
+) -> Result<ArrayRef, Damage> {
+    let names = MapFieldNames {
+        entry: "key_value".into(),
+        key: "key".into(),
+        value: "value".into(),
+    };
+    let mut maps = MapBuilder::new(Some(names), StringBuilder::new(), StringBuilder::new());
+    for row in rows {
+        for (key, value) in table.sorted_pairs(map, row) {
+            maps.keys().append_value(key);
+            maps.values().append_value(value);
+        }
+        maps.append(true)?;
+    }
+    Ok(Arc::new(maps.finish()))
 }
 
 #[inline(always)]

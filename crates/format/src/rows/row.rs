@@ -67,16 +67,24 @@ impl<'a> Row<'a> {
     /// reads no text.
     #[inline]
     pub fn resource_identity(self) -> u128 {
-        let pairs = &self.table.attribute_map(AttributeMap::Resource).rows[self.number];
-        let host = self.table.cell(Fixed::Host, self.number);
-        let parts = [pairs.start, pairs.end, host.start, host.length];
-        parts
-            .into_iter()
-            .fold(0, |all, it| all << 32 | u128::from(it))
+        self.table.resource_identity(self.number)
     }
 
     /// The key that has this number, in all of the same [`Rows`].
     pub fn key(self, map: AttributeMap, number: usize) -> &'a str {
         self.table.str(self.table.attribute_map(map).keys[number])
+    }
+}
+
+impl Table {
+    /// See [`Row::resource_identity`].
+    #[inline]
+    pub(crate) fn resource_identity(&self, row: usize) -> u128 {
+        let pairs = &self.attribute_map(AttributeMap::Resource).rows[row];
+        let host = self.cell(Fixed::Host, row);
+        let parts = [pairs.start, pairs.end, host.start, host.length];
+        parts
+            .into_iter()
+            .fold(0, |all, it| all << 32 | u128::from(it))
     }
 }

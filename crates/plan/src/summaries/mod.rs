@@ -20,9 +20,9 @@ mod terms;
 mod test;
 mod timelines;
 
-use stratum_format::{Column, Fixed};
+use stratum_format::{AttributeMap, Column, Fixed};
 use stratum_model::{DAY, HOUR, Signal, TimeRange};
-use stratum_summary::{Field, Phrase, Resolution, Term, Truth};
+use stratum_summary::{Field, Phrase, Resolution, Roundness, Term, Truth};
 pub use stratum_summary::{Periods, Tile};
 
 pub use self::{
@@ -94,12 +94,44 @@ impl SummaryPlan {
         (plan.coarsest.is_some() && !plan.counted.is_empty() && !is_for_rows).then_some(plan)
     }
 
-    /// `None` unless the rows' shapes and times are all that it reads.
-    fn of_shapes(request: &ScanRequest) -> Option<Self> {
-        let Output::Groups { keys, measures } = &request.output else {
-            return None;
+    /// For groups of the logs that lie exactly on some whole seconds. Summaries count none of those. They only rule out
+    /// the services and periods that have no time so round, and leave the others to a scan.
+    pub(crate) fn of_instants(request: &ScanRequest) -> Option<Self> {
+        let (predicate, (term, resolution)) =
+            request.predicate.conjuncts().iter().find_map(|test| {
+                let Predicate::In(value, times) = test else {
+                    return None;
+                };
+                let roundness = |time: &Literal| match *time {
+                    Literal::Integer(time) if value.is(Fixed::Time) => Some(Roundness::of(time)),
+                    _ => None,
+                };
+                Some((test.clone(), times.iter().map(roundness).min()??.of_less()?))
+            })?;
+        let plan = Self {
+            test: Test::NotTrue(Test::Leaf(0).into()),
+            leaves: vec![Leaf {
+                predicate: Predicate::Not(predicate.into()),
+                kind: LeafKind::Unround,
+                term: Some(0),
+            }],
+            terms: vec![term, Term::totals()],
+            coarsest: Some(resolution),
+            has_totals: true,
+            ..Self::blank(request)
         };
-        let mut plan = Self {
+        let is_for_groups = matches!(request.output, Output::Groups { .. });
+        (is_for_groups && request.signal == Signal::Logs && !plan.counted.is_empty())
+            .then_some(plan)
+    }
+
+    /// Whether it is [of instants](Self::of_instants), and so counts nothing.
+    pub fn only_rules_out(&self) -> bool {
+        (self.leaves.iter()).any(|it| matches!(it.kind, LeafKind::Unround))
+    }
+
+    fn blank(request: &ScanRequest) -> Self {
+        Self {
             counted: request.times.whole_windows(Resolution::TenSeconds.length()),
             test: Test::And(Vec::new()),
             leaves: Vec::new(),
@@ -115,7 +147,15 @@ impl SummaryPlan {
             signal: request.signal,
             coarsest: Some(Resolution::Hour),
             has_totals: false,
+        }
+    }
+
+    /// `None` unless the rows' shapes and times are all that it reads.
+    fn of_shapes(request: &ScanRequest) -> Option<Self> {
+        let Output::Groups { keys, measures } = &request.output else {
+            return None;
         };
+        let mut plan = Self::blank(request);
         keys.iter().try_for_each(|key| plan.add_output(key))?;
         for measure in measures {
             match (measure, measure.argument()) {
@@ -255,6 +295,13 @@ impl SummaryPlan {
                         .coarsest
                         .min(Resolution::ALL.into_iter().rfind(divides));
                 }
+                // A key that is too long for summaries gives no label.
+                Scalar::Column(ref column @ Column::Whole(AttributeMap::Resource))
+                    if matches!(scalar, Scalar::Stages(..)) =>
+                {
+                    let field = self.add_field(column, Field::whole_resource());
+                    self.output_fields.push(field);
+                }
                 _ => {
                     let field = self.add_column(leaf.as_column()?)?;
                     self.output_fields.extend(field);
@@ -272,11 +319,16 @@ impl SummaryPlan {
         {
             return Some(None);
         }
-        if !self.columns.contains(column) {
-            self.fields.push(Field::of(column)?);
+        Some(Some(self.add_field(column, Field::of(column)?)))
+    }
+
+    fn add_field(&mut self, column: &Column, field: Field) -> usize {
+        let known = self.columns.iter().position(|it| it == column);
+        known.unwrap_or_else(|| {
+            self.fields.push(field);
             self.columns.push(column.clone());
-        }
-        Some(self.columns.iter().position(|it| it == column))
+            self.columns.len() - 1
+        })
     }
 
     fn add_test(&mut self, predicate: &Predicate) -> Option<Test> {

@@ -93,7 +93,7 @@ impl<'a> TermJudge<'a> {
                 }
             }
         }
-        if !self.plan.outputs_only_labels() {
+        if !self.plan.outputs_only_labels() || self.plan.only_rules_out() {
             let passing = rows.iter().enumerate().filter(|it| *it.1 != 0);
             passing.for_each(|(period, _)| undecided.insert(period));
         }

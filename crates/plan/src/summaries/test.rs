@@ -36,6 +36,8 @@ pub enum LeafKind {
     /// The body's pattern.
     Pattern,
     Duration(Comparison, i64),
+    /// Whether the time is less round than some others, which only its term tells.
+    Unround,
 }
 
 impl Test {

@@ -5,7 +5,7 @@
 
 use stratum_model::{MINUTE, Nanos, TimeRange};
 use stratum_summary::{
-    Phrase,
+    Field, Phrase,
     timeline::{MICROSECOND, Question},
 };
 
@@ -38,6 +38,7 @@ impl TimelinePlan {
         let shapes = SummaryPlan::of_shapes(request)?;
         if !shapes.regexes.is_empty()
             || shapes.reads_patterns()
+            || shapes.fields.contains(&Field::whole_resource())
             || shapes.phrases.iter().any(Phrase::may_be_masked)
         {
             return None;

@@ -50,9 +50,17 @@ impl Weighted {
     /// Counts rows by their dictionary codes, without looking at any text. `None` if that does not
     /// suit these rows.
     pub fn of_rows(rows: &mut impl Columns, columns: &[Column]) -> Result<Option<Self>> {
-        let read = |column: &Column| Ok((column.clone(), rows.column(column)?));
+        let are_few = rows.len() <= UNCOUNTED_ROWS_MAX.get();
+        let read = |column: &Column| {
+            let array = if are_few {
+                rows.column(column)
+            } else {
+                rows.coded(column)
+            };
+            Ok((column.clone(), array?))
+        };
         let mut columns = columns.iter().map(read).collect::<Result<Vec<_>>>()?;
-        if rows.len() <= UNCOUNTED_ROWS_MAX.get() {
+        if are_few {
             return Ok(Some(Self {
                 columns,
                 weights: Arc::new(Int64Array::from_value(1, rows.len())),
@@ -71,6 +79,11 @@ impl Weighted {
         let examples = UInt32Array::from_iter_values(tally.iter().map(|&(_, row)| row));
         for (_, array) in &mut columns {
             *array = take(array, &examples, None)?;
+            if let Some(maps) =
+                (array.as_any_dictionary_opt()).filter(|_| array.data_type().is_nested())
+            {
+                *array = take(maps.values(), maps.keys(), None)?;
+            }
         }
         let weights = Int64Array::from_iter_values(tally.iter().map(|&(count, _)| count.into()));
         Ok(Some(Self {

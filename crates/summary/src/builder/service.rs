@@ -8,7 +8,7 @@ use stratum_model::{Nanos, SECOND, Signal};
 
 use super::fields::{FieldValues, Pair};
 use crate::{
-    DurationBucket, Field, Resolution,
+    DurationBucket, Field, Resolution, Roundness,
     interner::{Arena, Interner},
     read::NO_BODY,
     shapes::{NO_BODY_TEMPLATE, TEMPLATE},
@@ -56,6 +56,7 @@ pub(super) struct RowCode {
     pub tick: u16,
     /// With `NO_BODY`, if it is a log without one.
     pub severity: u8,
+    pub roundness: Roundness,
 }
 
 #[derive(Default)]
@@ -121,6 +122,7 @@ impl ServiceRows {
                 bucket: DurationBucket::default(),
                 tick: Resolution::TenSeconds.period_of(row.time()),
                 severity: row.severity().number(),
+                roundness: Roundness::of(row.time()),
             };
             match signal {
                 Signal::Logs => self.read_body(row.text(Fixed::Body), &mut code, scratch),

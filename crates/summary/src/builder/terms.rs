@@ -15,7 +15,7 @@ use super::{
     text_terms::TextTerms,
 };
 use crate::{
-    Longest,
+    Longest, Roundness,
     interner::{Arena, Interner},
     key::List,
     table::Cell,
@@ -72,6 +72,7 @@ pub(super) fn add(
             return false;
         }
         count_text(service, text, &groups, draft);
+        count_times(&groups, draft);
     }
     count_values(service, kept, keeps_longest, &groups, draft);
     true
@@ -150,6 +151,28 @@ fn count_text(service: &ServiceRows, mut text: TextTerms, groups: &[Group], draf
             cells,
         );
     });
+}
+
+fn count_times(groups: &[Group], draft: &mut Draft) {
+    let mut cells = [const { Vec::new() }; Roundness::COUNT];
+    for group in groups {
+        let (mut rows, mut count) = ([0; Roundness::COUNT], 0);
+        (group.rows.iter()).for_each(|row| rows[usize::from(row.roundness.0)] += 1);
+        for (cells, rows) in cells.iter_mut().zip(rows) {
+            let longest = Longest::UNKNOWN;
+            cells.extend((count > 0).then_some(Cell {
+                count,
+                longest,
+                ..group.cell
+            }));
+            count += rows;
+        }
+    }
+    for (roundness, cells) in (0..).map(Roundness).zip(&mut cells) {
+        let mut name = Vec::new();
+        roundness.write_less(&mut name);
+        draft.add(List::Values, &name, cells);
+    }
 }
 
 fn count_values(

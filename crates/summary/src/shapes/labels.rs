@@ -217,11 +217,9 @@ impl Labels {
         };
         let (reduced, places) = self.reduce(&Vec::from_iter((0..self.pairs.len()).map(matters)));
         let label = |label: &[u32]| {
-            let value = |field| {
-                let told = label[1..].iter().map(|&it| pair(it));
-                let told = told.filter(|pair| pair.tells_of(field));
-                told.min_by_key(Pair::is_family)
-                    .map_or(FieldValue::Null, |it| it.value())
+            let value = |field: &Field| {
+                let pairs = label[1..].iter().map(|&it| pair(it));
+                field.value_in(pairs.filter(|pair| pair.tells_of(field)))
             };
             Label {
                 severity: open_severity(label[0] as u8).expect("it was checked").0,

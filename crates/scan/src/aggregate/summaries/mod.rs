@@ -333,7 +333,9 @@ impl SummaryScan {
             wanted.add(name, periods.without(open.missing.of(name)));
         }
         let mut missing = open.missing;
-        if !wanted.is_empty() {
+        if self.plan.only_rules_out() {
+            missing = missing.with(&wanted);
+        } else if !wanted.is_empty() {
             let left = match self.ask_shapes(tile, &wanted).await {
                 Ok(step) => {
                     settled.push(step.states);

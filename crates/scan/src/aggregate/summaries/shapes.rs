@@ -7,7 +7,9 @@ use std::{
 
 use ahash::RandomState;
 use arrow::{
-    array::{ArrayRef, AsArray, Int64Array, StringViewArray, UInt32Array},
+    array::{
+        ArrayRef, AsArray, Int64Array, MapBuilder, StringViewArray, StringViewBuilder, UInt32Array,
+    },
     compute::take,
 };
 use futures::future::OptionFuture;
@@ -252,6 +254,7 @@ impl SummaryScan {
                     LeafKind::Phrase(_) | LeafKind::Regex(_) => {
                         (self.plan.truth_of_search(leaf, &body.searches)).expect("it is one")
                     }
+                    LeafKind::Unround => Truth::ANY,
                     LeafKind::Pattern => body.tests[leaf],
                     LeafKind::Duration(comparison, bound) => {
                         comparison.truth_within(shape.bucket, bound)
@@ -342,12 +345,7 @@ impl SummaryScan {
         }
         for (number, (column, field)) in self.plan.columns.iter().zip(&self.plan.fields).enumerate()
         {
-            let texts =
-                StringViewArray::from_iter(values.iter().map(|values| match &values[number] {
-                    FieldValue::Null => None,
-                    FieldValue::Hidden | FieldValue::Unknown => Some(""),
-                    FieldValue::Text(text) => Some(text.as_str()),
-                }));
+            let texts = array_of(column, values.iter().map(|it| &it[number]))?;
             let places = shapes
                 .iter()
                 .map(|shape| shape.values[usize::from(field.is_of_stream())]);
@@ -358,4 +356,25 @@ impl SummaryScan {
         }
         Ok(columns)
     }
+}
+
+fn array_of<'a>(column: &Column, values: impl Iterator<Item = &'a FieldValue>) -> Result<ArrayRef> {
+    let Column::Whole(_) = column else {
+        return Ok(Arc::new(StringViewArray::from_iter(values.map(
+            |value| match value {
+                FieldValue::Null => None,
+                FieldValue::Hidden | FieldValue::Unknown => Some(""),
+                FieldValue::Text(text) => Some(text.as_str()),
+            },
+        ))));
+    };
+    let mut maps = MapBuilder::new(None, StringViewBuilder::new(), StringViewBuilder::new());
+    for value in values {
+        for (key, value) in value.pairs() {
+            maps.keys().append_value(key);
+            maps.values().append_value(value);
+        }
+        maps.append(true)?;
+    }
+    Ok(Arc::new(maps.finish()))
 }

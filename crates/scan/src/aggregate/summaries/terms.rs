@@ -34,7 +34,7 @@ impl SummaryScan {
         let finest = Grouping::finest(None);
         match (reads(Fixed::Service), reads(Fixed::Time)) {
             _ if self.services.is_some() || !self.plan.has_one_exact_term() => None,
-            (true, true) => None,
+            (true, true) if !self.plan.only_rules_out() => None,
             (true, false) => Some(Grouping {
                 severities: self.scan.filter.severities,
                 by_severity: reads(Fixed::severity(self.scan.filter.signal)),
@@ -42,7 +42,7 @@ impl SummaryScan {
                 ..finest
             }),
             // This is small with any detail, and so can serve other views of the same term.
-            (false, _) => Some(Grouping {
+            _ => Some(Grouping {
                 by_service: false,
                 ..finest
             }),
