@@ -45,17 +45,15 @@ impl TimelinePlan {
         }
         let fields = shapes.fields.iter().enumerate();
         let fields = fields.map(|(number, it)| (it.clone(), shapes.values_sought(number)));
+        let mut question =
+            Question::new(&shapes.phrases, fields.collect(), shapes.reads_durations());
+        question.wants_only_sought = !shapes.passes_without_terms();
         Some(Self {
             times,
-            question: Question::new(&shapes.phrases, fields.collect(), shapes.reads_durations()),
+            question,
             cuts: cuts(request, times)?,
             shapes,
         })
-    }
-
-    /// Whether a row passes only if it has one of the phrases, or a value that is sought.
-    pub fn needs_something_sought(&self) -> bool {
-        !self.shapes.passes_without_terms()
     }
 
     /// The times between a cut and the next.

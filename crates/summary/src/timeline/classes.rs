@@ -7,11 +7,12 @@ use std::{collections::HashMap, ops::Range};
 
 use ahash::RandomState;
 use bytes::Bytes;
-use stratum_format::derived::Damage;
+use stratum_format::{derived::Damage, interner::partition_point};
 use stratum_model::Extent;
 
 use super::{
     ATTRIBUTES, CONTENTS, DIMENSIONS, STREAMS, Section, for_each_word,
+    packed::PackedList,
     pages::{UNKNOWN_CODE, bucket_count},
     postings::{block_of, name_of, read_block},
 };
@@ -24,6 +25,8 @@ pub struct Question {
     /// Each with the only values that it must tell from the others, if it need not know all.
     fields: Vec<(Field, Option<Vec<String>>)>,
     reads_durations: bool,
+    /// Whether a row is wanted only if it has one of the phrases, or may have a value that is sought.
+    pub wants_only_sought: bool,
 }
 
 /// The class of each code of one section, and what the rows of each class have.
@@ -33,12 +36,16 @@ pub struct Classes {
     /// The values that classes refer to. The first is NULL.
     values: Vec<FieldValue>,
     width: usize,
-    has_anything_sought: bool,
+    wants_all: bool,
+    /// By service: whether any of its rows may be wanted.
+    pub(super) wanted_services: Vec<bool>,
 }
 
 pub(super) struct Dimension {
     /// By code. It is empty while there is one class.
-    classes: Vec<u16>,
+    classes: PackedList,
+    /// By class: whether it has anything that is sought.
+    are_sought: Vec<bool>,
     /// For each class but the first: the class that it was split from, by which phrase or field, and the
     /// number of its value there. If codes are duration buckets, each is a class and this is empty.
     splits: Vec<(u16, usize, u32)>,
@@ -77,6 +84,7 @@ impl Question {
             phrases: phrases.iter().map(|it| it.text().to_vec()).collect(),
             fields,
             reads_durations,
+            wants_only_sought: false,
         }
     }
 
@@ -122,7 +130,8 @@ impl Question {
             reads: self.reads(),
             values: vec![FieldValue::Null],
             width: self.fields.len(),
-            has_anything_sought: false,
+            wants_all: !self.wants_only_sought,
+            wanted_services: vec![!self.wants_only_sought; section.service_count()],
         };
         let mut take = |dimension: usize, count: usize| {
             let count = count * usize::from(!section.postings[dimension].0.is_empty());
@@ -131,9 +140,8 @@ impl Question {
         for (number, phrase) in self.phrases.iter().enumerate() {
             let words = words_of(phrase);
             let codes = templates_with(&words, take(CONTENTS, words.len()))?;
-            all.has_anything_sought |= !codes.is_empty();
             let codes = codes.into_iter().map(|it| (it, 1));
-            all.dimensions[CONTENTS].split(section.code_count(CONTENTS), number, codes)?;
+            all.split((section, CONTENTS), number, codes, None)?;
         }
         for (number, (field, sought)) in self.fields.iter().enumerate() {
             let (at, mut codes, mut other) = (dimension_of(field), Vec::new(), None);
@@ -153,12 +161,11 @@ impl Question {
                     } else {
                         new()
                     };
-                    all.has_anything_sought |= !is_other;
                     codes.extend(posted.codes().map(|it| (it, value)));
                     Ok(())
                 })?;
             }
-            all.dimensions[at].split(section.code_count(at), number, codes.into_iter())?;
+            all.split((section, at), number, codes.into_iter(), other)?;
         }
         Ok(all)
     }
@@ -166,10 +173,11 @@ impl Question {
 
 /// The codes of the templates that have the `words` in a row, given the block of each. One may come twice.
 fn templates_with(words: &[&[u8]], blocks: &[Bytes]) -> Result<Vec<u32>, Damage> {
-    // A code, and the position at which the phrase would start there.
+    // A code, and the position at which the phrase would start there. They are in order, since only the first word
+    // has several keys, and it is sought last.
     let mut starts = Vec::<u64>::new();
-    for (place, (&word, block)) in (0..).zip(words.iter().zip(blocks)) {
-        let mut found = Vec::new();
+    for (step, place) in (1..words.len()).chain(0..words.len().min(1)).enumerate() {
+        let (word, mut are_met) = (words[place], vec![false; starts.len()]);
         // Anything may come before the first.
         let is_wanted = |key: &[u8]| {
             word == if place == 0 {
@@ -178,28 +186,31 @@ fn templates_with(words: &[&[u8]], blocks: &[Bytes]) -> Result<Vec<u32>, Damage>
                 key
             }
         };
-        read_block(block, words.len() > 1, is_wanted, |posted| {
+        read_block(&blocks[place], words.len() > 1, is_wanted, |posted| {
             let codes = posted.codes().map(|it| u64::from(it) << 32);
-            let start = |(code, at): (u64, u32)| Some(code | u64::from(at.checked_sub(place)?));
-            match words.len() {
-                1 => found.extend(codes),
-                _ => found.extend(codes.zip(posted.positions()).filter_map(start)),
+            if words.len() == 1 {
+                starts.extend(codes);
+                return Ok(());
+            }
+            let start =
+                |(code, at): (u64, u32)| Some(code | u64::from(at.checked_sub(place as u32)?));
+            let found = codes.zip(posted.positions()).filter_map(start);
+            if step == 0 {
+                starts.extend(found);
+                return Ok(());
+            }
+            let mut next = 0;
+            for start in found {
+                next += starts[next..].iter().take_while(|&&it| it < start).count();
+                let Some(&known) = starts.get(next) else {
+                    break;
+                };
+                are_met[next] |= known == start;
             }
             Ok(())
         })?;
-        if place > 0 {
-            let mut found = found.into_iter().peekable();
-            starts.retain(|start| {
-                while found.next_if(|it| it < start).is_some() {}
-                found.peek() == Some(start)
-            });
-        } else {
-            starts = found;
-            if words.len() > 1 {
-                // Stable, which is quick on the sorted list of each key.
-                starts.sort();
-            }
-        }
+        let mut are_met = are_met.into_iter();
+        starts.retain(|_| are_met.next().unwrap_or(true));
         if starts.is_empty() {
             break;
         }
@@ -215,9 +226,9 @@ impl From<Damage> for Failure {
 
 impl Dimension {
     fn new(is_of_buckets: bool) -> Self {
-        let buckets = if is_of_buckets { bucket_count() } else { 0 };
         Self {
-            classes: (0..buckets as u16).collect(),
+            classes: PackedList::default(),
+            are_sought: vec![false],
             splits: Vec::new(),
             is_of_buckets,
         }
@@ -226,46 +237,40 @@ impl Dimension {
     #[inline]
     pub fn class_count(&self) -> usize {
         match self.is_of_buckets {
-            true => self.classes.len(),
+            true => bucket_count(),
             false => self.splits.len() + 1,
         }
     }
 
-    /// By a service's own codes, given their numbers in the postings.
+    /// Puts the classes of some `codes` of a service below the numbers that their rows have so far.
     #[inline]
-    pub fn classes_of(&self, codes: Range<usize>) -> &[u16] {
-        match self.is_of_buckets {
-            true => &self.classes,
-            false => &self.classes[codes],
-        }
-    }
-
-    /// Moves each of some `codes` by its value in the phrase or field with this number.
-    fn split(
-        &mut self,
-        code_count: usize,
-        by: usize,
-        codes: impl Iterator<Item = (u32, u32)>,
-    ) -> Result<(), Failure> {
-        let (mut known, mut last) = (HashMap::with_hasher(RandomState::new()), None);
-        let first_new = self.class_count();
-        for (code, value) in codes {
-            self.classes.resize(code_count, 0);
-            let class = self.classes.get_mut(code as usize);
-            let class = class.ok_or_else(|| Damage::new(UNKNOWN_CODE))?;
-            if usize::from(*class) >= first_new {
-                continue;
-            }
-            let key = (*class, value);
-            let new = match last {
-                Some((same, new)) if same == key => new,
-                _ => *known.entry(key).or_insert_with(|| {
-                    self.splits.push((key.0, by, value));
-                    self.splits.len()
-                }),
-            };
-            last = Some((key, new));
-            *class = new.try_into().or(Err(Failure::TooMany))?;
+    pub fn combine(
+        &self,
+        own: impl FnOnce() -> Range<usize>,
+        codes: &[u32],
+        combined: &mut [u32],
+    ) -> Result<(), Damage> {
+        let (count, rows) = (self.class_count() as u32, combined.iter_mut().zip(codes));
+        let own = if self.is_of_buckets {
+            0..count as usize
+        } else {
+            own()
+        };
+        let are_known = codes
+            .iter()
+            .fold(true, |all, &it| all & (it < own.len() as u32));
+        Damage::check(are_known, UNKNOWN_CODE)?;
+        match (self.is_of_buckets, self.classes.bits()) {
+            (true, _) => rows.for_each(|(combined, &code)| *combined = *combined * count + code),
+            // As for one word.
+            (false, Some(bits)) => rows.for_each(|(combined, &code)| {
+                let bit = own.start + code as usize;
+                *combined = *combined * 2 + (bits[bit / 64] >> (bit % 64) & 1) as u32;
+            }),
+            (false, None) => rows.for_each(|(combined, &code)| {
+                let class = self.classes.get(own.start + code as usize);
+                *combined = *combined * count + u32::from(class);
+            }),
         }
         Ok(())
     }
@@ -281,9 +286,62 @@ impl Dimension {
 }
 
 impl Classes {
-    /// False if no row has any of the phrases, or may have any of the values that are sought.
-    pub fn has_anything_sought(&self) -> bool {
-        self.has_anything_sought
+    /// Moves each of some `codes` of a dimension by its value in the phrase or field with this number. The `other`
+    /// value is not sought.
+    fn split(
+        &mut self,
+        (section, at): (&Section, usize),
+        by: usize,
+        codes: impl Iterator<Item = (u32, u32)>,
+        other: Option<u32>,
+    ) -> Result<(), Failure> {
+        let (mut known, mut last) = (HashMap::with_hasher(RandomState::new()), None);
+        let (dimension, code_count) = (&mut self.dimensions[at], section.code_count(at));
+        let (first_new, mut of_service) = (dimension.class_count(), 0..0);
+        let mut codes = codes.peekable();
+        if codes.peek().is_some() {
+            dimension.classes.reach(code_count);
+        }
+        for (code, value) in codes {
+            let (code, is_sought) = (code as usize, Some(value) != other);
+            Damage::check(code < code_count, UNKNOWN_CODE)?;
+            let class = dimension.classes.get(code);
+            if usize::from(class) >= first_new {
+                continue;
+            }
+            let key = (class, value);
+            let new = match last {
+                Some((same, new)) if same == key => new,
+                _ => *known.entry(key).or_insert_with(|| {
+                    let was_sought = dimension.are_sought[usize::from(class)];
+                    dimension.are_sought.push(was_sought || is_sought);
+                    dimension.splits.push((class, by, value));
+                    dimension.splits.len()
+                }),
+            };
+            last = Some((key, new));
+            (dimension.classes).set(code, new.try_into().or(Err(Failure::TooMany))?);
+            if is_sought && !of_service.contains(&code) {
+                let is_before = |service| section.codes_of(service, at).end <= code;
+                let service = partition_point(section.service_count() as u32, is_before);
+                self.wanted_services[service as usize] = true;
+                of_service = section.codes_of(service, at);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether any of the section's rows may be wanted.
+    pub fn wants_any(&self) -> bool {
+        self.wanted_services.contains(&true)
+    }
+
+    /// Whether the rows of these classes are.
+    #[inline]
+    pub(super) fn wants(&self, classes: [u16; DIMENSIONS]) -> bool {
+        let is_sought =
+            |(of, class): (&Dimension, u16)| !of.is_of_buckets && of.are_sought[usize::from(class)];
+        self.wants_all || self.dimensions.iter().zip(classes).any(is_sought)
     }
 
     /// Whether the templates of a class of contents have a phrase. For spans, the class is the duration bucket.
@@ -304,7 +362,10 @@ impl Classes {
     /// About what it takes.
     pub fn memory_bytes(&self) -> usize {
         let each = self.dimensions.iter();
-        let each = each.map(|it| size_of_val(&it.classes[..]) + 2 * size_of_val(&it.splits[..]));
-        size_of::<Self>() + each.sum::<usize>() + self.values.len() * 128
+        let each = each.map(|it| it.classes.memory_bytes() + 2 * size_of_val(&it.splits[..]));
+        size_of::<Self>()
+            + each.sum::<usize>()
+            + self.values.len() * 128
+            + self.wanted_services.len()
     }
 }

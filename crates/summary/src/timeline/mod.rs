@@ -24,6 +24,7 @@ mod classes;
 mod draft;
 mod footer;
 mod merge;
+mod packed;
 mod pages;
 mod postings;
 #[cfg(test)]

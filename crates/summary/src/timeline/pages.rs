@@ -288,7 +288,7 @@ impl<'a> PageCounter<'a> {
         })
     }
 
-    /// The cells of a page and their rows, given the bytes of its [extents](Page::extents).
+    /// The wanted cells of a page and their rows, given the bytes of its [extents](Page::extents).
     ///
     /// `cuts` are rising microseconds of the day, and rows before the first or from the last on are left
     /// out. Without them, all are of part 0.
@@ -300,26 +300,23 @@ impl<'a> PageCounter<'a> {
     ) -> Result<Vec<(Cell, u32)>, Damage> {
         let mut columns = columns.iter();
         let mut next = || columns.next().expect("each was fetched");
-        let runs = page.runs(self.section, next())?;
+        let mut runs = page.runs(self.section, next())?;
+        runs.retain(|(label, _)| self.classes.wanted_services[(label >> 8) as usize]);
+        if runs.is_empty() {
+            return Ok(Vec::new());
+        }
         let micros = cuts.map(|_| page.micros(&runs, next())).transpose()?;
         self.combined.clear();
         for at in (0..DIMENSIONS).filter(|&it| self.reads[it]) {
             let (bytes, dimension) = (next(), &self.classes.dimensions[at]);
-            let class_count = dimension.class_count() as u32;
-            if class_count == 1 {
+            if dimension.class_count() == 1 {
                 continue;
             }
             let codes = page.codes(bytes)?;
             self.combined.resize(page.rows(), 0);
             for (label, rows) in &runs {
-                let classes = dimension.classes_of(self.section.codes_of(label >> 8, at));
-                let own = self.combined[rows.clone()].iter_mut();
-                for (combined, &code) in own.zip(&codes[rows.clone()]) {
-                    let Some(&class) = classes.get(code as usize) else {
-                        return Err(Damage::new(UNKNOWN_CODE));
-                    };
-                    *combined = *combined * class_count + u32::from(class);
-                }
+                let own = || self.section.codes_of(label >> 8, at);
+                dimension.combine(own, &codes[rows.clone()], &mut self.combined[rows.clone()])?;
             }
         }
         let mut cells = Vec::with_capacity(runs.len());
@@ -339,6 +336,7 @@ impl<'a> PageCounter<'a> {
                 rows.start += length;
             }
         }
+        cells.retain(|it| self.classes.wants(it.0.classes));
         Ok(cells)
     }
 

@@ -60,8 +60,6 @@ pub(super) struct CellReader {
     question: Question,
     fingerprint: Digest,
     cuts: Vec<Nanos>,
-    /// Whether it leaves out the sections that have nothing that is sought, as most lack any one host.
-    needs_something_sought: bool,
 }
 
 /// What one section has in the cache, and what is to be fetched of it.
@@ -84,7 +82,6 @@ impl CellReader {
             question: plan.question.clone(),
             fingerprint: Digest::of(&plan.question),
             cuts: plan.cuts.clone(),
-            needs_something_sought: plan.needs_something_sought(),
         })
     }
 
@@ -95,12 +92,7 @@ impl CellReader {
             question: Question::default(),
             fingerprint: Digest::of(Question::default()),
             cuts: vec![period.min, period.max.saturating_add(1)],
-            needs_something_sought: false,
         })
-    }
-
-    fn rules_out(&self, classes: &Classes) -> bool {
-        self.needs_something_sought && !classes.has_anything_sought()
     }
 
     fn times(&self) -> TimeRange {
@@ -201,7 +193,7 @@ impl CellReader {
         }
         let classes: Option<Arc<Classes>> = self.cached(self.key(entry, number, None));
         if cached.is_empty() && pages.is_empty()
-            || classes.as_ref().is_some_and(|it| self.rules_out(it))
+            || classes.as_ref().is_some_and(|it| !it.wants_any())
         {
             return None;
         }
@@ -243,7 +235,7 @@ impl CellReader {
                 self.keep(self.key(entry, number, None), classes)?
             }
         };
-        if self.rules_out(&classes) {
+        if !classes.wants_any() {
             (wanted.cached, wanted.pages) = Default::default();
         }
         counters.timeline_pages_from_cache.add(wanted.cached.len());
