@@ -33,7 +33,7 @@ pub(super) const LINGER: Duration = Duration::from_secs(10);
 /// So many are built in about a round trip.
 const FEW_ROWS: Threshold<u64> = Threshold::new(100_000);
 /// Building a file costs about as much as scanning it so many times. So those who want it after that wait for it.
-const SCANS_PER_BUILD: u32 = 6;
+const SCANS_PER_BUILD: u32 = 3;
 /// The follower builds so many at once.
 pub(super) const LIVE_ROWS_MAX: Threshold<u64> = Threshold::new(600_000);
 
