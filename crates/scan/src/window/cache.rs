@@ -98,13 +98,23 @@ impl Window {
         (self.state.lock().tables.get(table)).is_some_and(|it| it.has_many_late_rows)
     }
 
-    /// Those of some flushed files for which this node would have no room.
-    pub(super) fn beyond_horizon(&self, files: &[Arc<Entry>]) -> Vec<Arc<Entry>> {
+    /// Those of some flushed files for which their homes may have no room. The others' horizons differ from this
+    /// node's by some of what it holds.
+    pub(super) fn beyond_horizon(&self, mut files: Vec<Arc<Entry>>) -> Vec<Arc<Entry>> {
+        files.retain(|it| !Scope::All.is_light(it));
         let slots = &self.state.lock().slots;
-        let beyond = files
-            .iter()
-            .filter(|it| slots.is_beyond_horizon(it, Scope::All));
-        beyond.cloned().collect()
+        let is_beyond = |it: &&Arc<Entry>| slots.is_beyond_horizon(it, Scope::All);
+        let beyond = files.iter().filter(is_beyond).count();
+        let count = if beyond == 0 {
+            0
+        } else {
+            beyond + (files.len() - beyond) / 10
+        };
+        if count < files.len() {
+            files.select_nth_unstable_by_key(count, |it| it.object.began);
+        }
+        files.truncate(count);
+        files
     }
 
     /// The blocks of each file, if they have been built with `parts` or soon are.

@@ -49,11 +49,12 @@ const LAG_MAX: Nanos = 3 * MINUTE;
 const STAND_INS_MAX: Threshold = Threshold::new(8192);
 /// A few services have a row group in each flushed file, and in about so many merged ones.
 const SCANNED_STAND_INS_MAX: Threshold = Threshold::new(32);
-/// A row of a flushed file that must be scanned costs as much as so many that the snapshot answers for, since
-/// merged files have templates and counts.
-const SCANNED_ROW_COST: f64 = 4.0;
-/// Asking blocks again costs about this much for each of their rows, in the same unit.
-const ASKED_ROW_COST: f64 = 0.125;
+/// About what a row costs, in nanoseconds: to scan in a flushed file, to scan in a merged one, which has templates,
+/// to count by timelines, and to search in blocks.
+const FLUSHED_ROW_COST: f64 = 400.0;
+const MERGED_ROW_COST: f64 = 100.0;
+const SUMMARIZED_ROW_COST: f64 = 16.0;
+const HELD_ROW_COST: f64 = 4.0;
 const CUTS_TRIED_MAX: usize = 64;
 
 /// What the stand-ins made of a scan's times.
@@ -190,8 +191,7 @@ impl Scan {
             counters.window_cuts_for_merges.add(1);
             return Ok(StandIns::OnlyFor(times));
         }
-        // The other homes have about the same horizon as this one.
-        if let Some(times) = self.cut(&all, &window.beyond_horizon(&stand_ins)) {
+        if let Some(times) = self.cut(&all, &window.beyond_horizon(stand_ins.clone())) {
             counters.window_cuts_at_horizon.add(1);
             return Ok(StandIns::OnlyFor(times));
         }
@@ -211,20 +211,26 @@ impl Scan {
     /// The times for which `all` its stand-ins are worth asking, if those that are `left` would be scanned.
     /// `None` if that is all its times.
     fn cut(&self, all: &[Arc<Entry>], left: &[Arc<Entry>]) -> Option<TimeRange> {
-        let times = self.filter.window;
+        let times = (!left.is_empty()).then_some(self.filter.window)?;
         let costs_by_file = self.filter.services().is_some() && left.iter().all(|it| !it.covered);
         let rows =
             |files: &[Arc<Entry>], times| files.iter().map(|it| it.rows_in(times)).sum::<f64>();
+        let (query, signal) = (&self.query, self.request.signal);
+        let of_snapshot = |times: TimeRange| {
+            let files = query.snapshot.unsummarized(&query.tenant, signal, times);
+            let unsummarized = files.filter(|it| it.covered).map(|it| it.rows_in(times));
+            SUMMARIZED_ROW_COST * rows(all, times) + MERGED_ROW_COST * unsummarized.sum::<f64>()
+        };
         let cost = |held: TimeRange| match costs_by_file {
             true => {
                 let scanned = left.iter().filter(|it| it.times.overlaps(held));
                 (scanned.count() + usize::from(held != times) * SCANNED_STAND_INS_MAX.get()) as f64
             }
-            false if held == times => SCANNED_ROW_COST * rows(left, held),
+            false if held == times => FLUSHED_ROW_COST * rows(left, held),
             false => {
-                SCANNED_ROW_COST * rows(left, held)
-                    + ASKED_ROW_COST * rows(all, held)
-                    + rows(all, times.without(held)[0])
+                FLUSHED_ROW_COST * rows(left, held)
+                    + HELD_ROW_COST * rows(all, held)
+                    + of_snapshot(times.without(held)[0])
             }
         };
         // Those of its timely rows.
