@@ -112,6 +112,7 @@ These eight, in order, explain why Stratum has its shape.
 | [planning.md](planning.md), [whole-rows.md](whole-rows.md), [long-repeats.md](long-repeats.md) | partitions of the catalog; what one scattered row costs; patterns with long repeats |
 | [newest-minutes.md](newest-minutes.md) | the files that no index covers yet |
 | [window.md](window.md), [late-rows.md](late-rows.md) | the newest rows as blocks in memory, and why they first collapsed; late rows apart, and on every node |
+| [exact-bounds-under-load.md](exact-bounds-under-load.md) | the loops by which exact bounds collapsed, and what ends each; why a later viewer paid as the first; what building the window costs |
 | [window-follower.md](window-follower.md), [sentences-in-flushes.md](sentences-in-flushes.md) | only the follower builds the window, within a horizon, and a service reads only its own rows; ingesters cut bodies into words |
 | [fan-out.md](fan-out.md) | sharing a scan among nodes, and why not by datafusion-distributed |
 | [query-priority.md](query-priority.md) | keeping large queries out of the way of small ones |
