@@ -3,7 +3,8 @@
 #   deploy/collector.sh deploy/collector.yaml --config=deploy/collector-masking.yaml
 #
 # A card number has 13 to 19 digits, whole or in the usual groups, an issuer's first digits, and a right check digit.
-# docs/retention.md says what it misses.
+# It is only for what must not leave its host: nodes mask more, and better (docs/masking.md).
+# docs/collector.md says what it misses.
 #
 # The Collector can replace only within the strings at the top of a map. So those are masked first. Then all other
 # values become strings in a copy, which is masked too, and which replaces them only if it had a card number.

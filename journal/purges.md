@@ -19,7 +19,7 @@ The tombstones are one object, which the catalog lists with the purge's state. T
 | when rows vanish | as their files are replaced, within seconds | at once, by adding `NOT search` to every query. No summary can answer under an arbitrary predicate, so all the tenant's counts would become scans until the last file was done |
 | counts, until summaries are derived again | their entries name a *stale region* of up to 32 services and whole minutes, which queries read from rows | to swap files and summaries in one version: `removed` would wait for the day's summaries, hours at full size. To subtract: the sketches of durations cannot, and the secret's text stays in them |
 | a merge that races with the rewrite | rounds, until one snapshot has only clean files | to stop merges, which piles up small files, or to teach each merge about purges, where one that forgot would keep a row |
-| later records that match | are kept. A file whose oldest input is newer than the search is skipped | a standing filter, which is a job for [the Collector](../docs/retention.md#masking-at-the-collector) |
+| later records that match | are kept. A file whose oldest input is newer than the search is skipped | a standing filter, which is a job for [the Collector](../docs/collector.md#masking-at-the-collector) |
 | small files inside the catalog's log | encrypted, and the key deleted | to force SlateDB to compact, which promises nothing about its log or about tables that it has no reason to merge |
 | caches | emptied whole, once for each erasure | by object. Their keys cannot be listed that way |
 | files that may be the last copy of other records | `erased` waits, and the log says why | to delete them, which could lose acknowledged records |

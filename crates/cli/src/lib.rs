@@ -16,6 +16,7 @@ mod audit;
 pub mod client;
 pub mod failure;
 mod login;
+mod mask;
 pub mod output;
 mod patterns;
 mod preview;
@@ -65,6 +66,8 @@ pub enum Command {
     Purge(purge::Args),
     /// Shows what each service stores, and what that costs.
     Usage(usage::Args),
+    /// Shows or changes what is masked in records before they are stored, such as: stratum mask --cards
+    Mask(mask::Args),
 }
 
 impl Command {
@@ -90,6 +93,7 @@ impl Command {
             Self::Status(args) => status::run(args).await,
             Self::Purge(args) => purge::run(args).await,
             Self::Usage(args) => usage::run(args).await,
+            Self::Mask(args) => mask::run(args).await,
             Self::Apply(args) => apply::run(args).await,
             Self::Login(args) => login::login(args).await,
             Self::Logout(connection) => login::logout(connection).await,

@@ -17,7 +17,7 @@ use stratum_model::{Delivery, Log, Origin, Signal, Span, Tenant};
 
 pub use self::gaps::{BlockTimes, Gap};
 use crate::{
-    Depth, Findings, Identity, Probe,
+    Depth, Findings, Identity, Probe, Sealer, Unsealed,
     digest::{Hasher, Tag},
     findings::Found,
     record_ids::{OriginHashes, Side, UID_KEY, value_of},
@@ -116,6 +116,11 @@ impl Fingerprinter {
         self.finish(hash, true, delivery)
     }
 
+    /// That of a masked row, whose seal has this [`record`](Sealer::record).
+    pub fn sealed(&mut self, record: u128, delivery: Option<Delivery>) -> Fingerprint {
+        self.finish(record, record & Sealer::IS_NAME != 0, delivery)
+    }
+
     fn finish(&mut self, record: u128, is_name: bool, delivery: Option<Delivery>) -> Fingerprint {
         let (hash, block) = match delivery {
             None => (record, None),
@@ -137,7 +142,7 @@ impl Fingerprinter {
 }
 
 /// The fingerprints by which a row of a request is sought.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Sought {
     row: u32,
     own: Fingerprint,
@@ -147,6 +152,8 @@ pub struct Sought {
     bare: u128,
     /// What its tombstone would have for its content, whatever its delivery. `None` under a key.
     content: Option<u64>,
+    /// Of a sealed request: the same as a try from before that would have stored it, and as one that masked it would.
+    other_forms: Vec<Self>,
 }
 
 impl Sought {
@@ -175,7 +182,36 @@ impl Sought {
             by_key,
             bare,
             content,
+            other_forms: Vec::new(),
         }
+    }
+
+    /// As [`Self::new`], for a request that is sealed. `content` and `fingerprint` are of the row with nothing masked.
+    pub fn in_any_form(
+        (unsealed, fingerprinter): (Unsealed, &mut Fingerprinter),
+        row: u32,
+        delivery: Option<Delivery>,
+        key: Option<Delivery>,
+        content: u64,
+        mut fingerprint: impl FnMut(Option<Delivery>) -> Fingerprint,
+    ) -> Self {
+        let (sealer, bare) = (unsealed.sealer, fingerprint(None));
+        let [old_delivery, old_key] = [delivery, key].map(|it| unsealed.delivery(it));
+        let masked = |it| {
+            (fingerprinter.sealed(sealer.record(bare), it))
+                .with_time_observed(bare.is_time_observed)
+        };
+        Self {
+            other_forms: vec![
+                Self::new(row, old_delivery, old_key, || content, &mut fingerprint),
+                Self::new(row, delivery, key, || sealer.content(content), masked),
+            ],
+            ..Self::new(row, delivery, key, || content, fingerprint)
+        }
+    }
+
+    fn hashes(&self) -> [[u128; 2]; 3] {
+        [self.own.hash, self.by_key, self.bare].map(|it| self.both(it))
     }
 
     /// One of its hashes, and the same as if its time had been stated. Rows of format 4 do not say that theirs was observed.
@@ -188,6 +224,8 @@ impl Sought {
 pub struct EqualRows {
     /// In order.
     wanted: Vec<u128>,
+    /// For the hashes of their other forms, those of `wanted` for which they count.
+    aliases: AHashMap<u128, u128>,
     found: Vec<Fingerprint>,
     is_sorted: bool,
     /// How many of those are tombstones.
@@ -198,12 +236,19 @@ pub struct EqualRows {
 impl EqualRows {
     /// With none found yet.
     pub fn of<'a>(sought: impl IntoIterator<Item = &'a Sought>) -> Self {
-        let hashes = |it: &Sought| [it.own.hash, it.by_key, it.bare].map(|hash| it.both(hash));
-        let wanted = sought
-            .into_iter()
-            .flat_map(|it| hashes(it).into_iter().dedup().flatten().dedup());
+        let (mut wanted, mut aliases) = (Vec::new(), AHashMap::new());
+        for sought in sought {
+            let own = sought.hashes().into_iter();
+            wanted.extend(own.clone().dedup().flatten().dedup());
+            for other in &sought.other_forms {
+                let hashes = other.hashes().into_iter().flatten();
+                aliases.extend(hashes.zip(own.clone().flatten()));
+            }
+        }
+        wanted.sort_unstable();
         Self {
-            wanted: wanted.sorted_unstable().collect(),
+            wanted,
+            aliases,
             found: Vec::new(),
             is_sorted: true,
             purged: AHashMap::new(),
@@ -213,18 +258,23 @@ impl EqualRows {
 
     /// Each stored row must be added only once, so all must be of one snapshot.
     pub fn add(&mut self, stored: Fingerprint) {
-        if self.wanted.binary_search(&stored.hash).is_ok() {
-            self.found.push(stored);
+        if let Some(hash) = self.wanted_hash(stored) {
+            self.found.push(Fingerprint { hash, ..stored });
             self.is_sorted = false;
         }
+    }
+
+    fn wanted_hash(&self, stored: Fingerprint) -> Option<u128> {
+        let hash = self.aliases.get(&stored.hash).unwrap_or(&stored.hash);
+        self.wanted.binary_search(hash).is_ok().then_some(*hash)
     }
 
     /// The same, for a tombstone at a sought time. Until its purge has ended, its row may be added too.
     pub fn add_purged(&mut self, stored: Fingerprint, content: u64) {
         self.purged_contents.insert(content);
         self.add(stored);
-        if self.wanted.binary_search(&stored.hash).is_ok() {
-            *self.purged.entry(stored.hash).or_default() += 1;
+        if let Some(hash) = self.wanted_hash(stored) {
+            *self.purged.entry(hash).or_default() += 1;
         }
     }
 
@@ -294,9 +344,11 @@ impl EqualRows {
         let mut links = [[false; 2]; 2];
         for side in Side::BOTH {
             for neighbour in request.neighbours(at, side) {
-                links[side as usize][usize::from(neighbour.row.is_some())] = copies
-                    .iter()
-                    .any(|it| it.link.is_some_and(|link| neighbour.is_in(link, side)));
+                links[side as usize][usize::from(neighbour.row.is_some())] =
+                    copies.iter().any(|it| {
+                        it.link
+                            .is_some_and(|link| request.is_linked(link, &neighbour, side))
+                    });
             }
         }
         let as_purged = [own.hash, sought.by_key].map(|it| sought.both(it));
@@ -320,9 +372,10 @@ impl EqualRows {
                 .as_flattened()
                 .iter()
                 .any(|it| self.purged.contains_key(it))
-                || sought
-                    .content
-                    .is_some_and(|it| self.purged_contents.contains(&it)),
+                || (std::iter::once(sought).chain(&sought.other_forms)).any(|it| {
+                    it.content
+                        .is_some_and(|it| self.purged_contents.contains(&it))
+                }),
             is_of_same_block: own_block.is_some(),
             links,
             lacks_link: copies.iter().any(|it| it.link.is_none()),

@@ -32,6 +32,7 @@ mod ledger;
 mod matches;
 mod receipt;
 mod record_ids;
+mod seal;
 mod selection;
 mod set;
 mod shard;
@@ -54,9 +55,10 @@ pub use matches::Match;
 pub use receipt::{Notes, Receipt};
 pub use record_ids::{
     Identity, IdentityBuilder, Join, Part, Shape, Side, TooManyIds,
-    line::{named_line, strip_line},
+    line::{line_name, named_line, strip_line},
     tombstone_delivery,
 };
+pub use seal::{Sealer, Unsealed};
 pub use selection::{RejectedRows, Selection};
 pub use set::{IdSet, Ids, Item};
 pub use shard::Shard;

@@ -37,7 +37,7 @@ pub use self::{
     neighbours::{Side, tombstone_delivery},
 };
 use crate::{
-    Id, IdKind, Item, Known, Receipt, RowClass, StoredAs,
+    Id, IdKind, Item, Known, Receipt, RowClass, StoredAs, Unsealed,
     digest::is_blank,
     evidence::{Row, is_certain},
 };
@@ -108,6 +108,10 @@ pub struct Identity {
     pub(crate) classes: Vec<RowClass>,
     /// In order.
     pub(crate) joins: Vec<Join>,
+    /// `None` unless it is sealed (`seal`).
+    pub(crate) unsealed: Option<Unsealed>,
+    /// If it is: what the id of each part was.
+    pub(crate) unsealed_ids: Vec<Id>,
     /// The service of its rows from each of these on.
     services: Vec<(u32, Box<str>)>,
 }
@@ -389,6 +393,7 @@ impl Identity {
             + capacity_bytes(&self.services)
             + capacity_bytes(&self.classes)
             + capacity_bytes(&self.joins)
+            + capacity_bytes(&self.unsealed_ids)
     }
 }
 

@@ -75,6 +75,8 @@ pub enum Extraction {
     /// One of 65,536 lots: the first four digits of the text's MD5. Counting by it finds a common
     /// text in bounded memory, however many and long the others are.
     Lot,
+    /// The first number of a payment card in the text, as masking finds them.
+    CardNumber,
 }
 
 // Nodes share scans, so whoever changes what one of these gives must raise `scan::STATES_VERSION`.
@@ -91,11 +93,12 @@ stratum_wire::oneof!(Extraction {
     10 Duration(unit),
     11 Level,
     12 AsJson,
+    270 CardNumber,
 });
 
 impl Extraction {
     /// The functions that SQL lacks otherwise, and how many constant texts follow the value.
-    pub const FUNCTIONS: [(&str, usize); 10] = [
+    pub const FUNCTIONS: [(&str, usize); 11] = [
         ("log_pattern", 0),
         ("first_pattern", 1),
         ("json_field", 1),
@@ -106,6 +109,7 @@ impl Extraction {
         ("nanoseconds_text", 0),
         ("duration_text", 1),
         ("level_name", 0),
+        ("card_number", 0),
     ];
 
     /// From what [`Self::name`] and [`Self::arguments`] give.
@@ -122,6 +126,7 @@ impl Extraction {
             ("nanoseconds_text", []) => Self::Nanoseconds,
             ("duration_text", &[unit]) => Self::Duration(unit.into()),
             ("level_name", []) => Self::Level,
+            ("card_number", []) => Self::CardNumber,
             _ => return None,
         })
     }
@@ -141,6 +146,7 @@ impl Extraction {
             Self::Duration(_) => "duration_text",
             Self::Level => "level_name",
             Self::Lot => "md5",
+            Self::CardNumber => "card_number",
         }
     }
 
@@ -158,6 +164,7 @@ impl Extraction {
             | Self::AsJson
             | Self::Nanoseconds
             | Self::Level
+            | Self::CardNumber
             | Self::Lot => Vec::new(),
             Self::FirstPattern(text)
             | Self::Json(text)
@@ -243,6 +250,7 @@ impl Extractor {
                 Extraction::Nanoseconds => as_duration(text).map(|it| it.to_string().into()),
                 Extraction::Duration(unit) => duration::in_unit(text, unit).map(Cow::Owned),
                 Extraction::Level => Level::from_text(text).map(|it| it.name().into()),
+                Extraction::CardNumber => stratum_mask::first_card(text).map(Cow::Borrowed),
                 Extraction::Lot => Some(lot_of(text).into()),
             }));
         }

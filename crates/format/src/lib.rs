@@ -45,7 +45,7 @@ pub use index::{
 pub use keys::{Key, KeyClass};
 pub use rollup::{Counts, Grain, RollupBlock, RollupFooter, RollupTotals, merge_rollups};
 pub use rows::{
-    Additions, Likeness, Restored, Row, Rows, RowsBuilder, SERVICE_BYTES_MAX, bytes_as_text,
+    Additions, Likeness, Restored, Row, Rows, RowsBuilder, SERVICE_BYTES_MAX, Seal, bytes_as_text,
 };
 pub use severity::{Severities, Severity};
 pub use tombstones::{Identify, Tombstone, TombstoneBlock, TombstoneFooter, TombstoneWriter};

@@ -47,6 +47,9 @@ impl Tombstone {
 
     /// A hash of all that the row's sender stated. It is stored, so it must never change.
     pub fn content_of(row: Row) -> u64 {
+        if let Some(seal) = row.seal() {
+            return seal.content;
+        }
         let mut bytes = Vec::new();
         row.write(Likeness::Content, &mut bytes);
         xxh3_64(&bytes)

@@ -209,6 +209,7 @@ async fn select(
                 identity,
                 findings,
                 parts,
+                unmasked: None,
                 numbers,
             }
         },

@@ -202,9 +202,7 @@ impl Flusher {
         let all = Selection::of_new(&identities(&members));
         let question = Identity::question(&identities(&members), &all.ids);
         let (history, asked) = (self.catalog.history(), Instant::now());
-        let answer = self
-            .catalog
-            .hold(flush.holder.clone(), question, ASK_TIMEOUT);
+        let answer = self.ask(&flush.holder, question, identities(&members));
         // The answer may change the ids of a request that has holes.
         let is_early = self.catalog.is_busy()
             && self.was_all_new.load(Relaxed)
@@ -285,6 +283,24 @@ impl Flusher {
         };
         let (others, ()) = futures::join!(answer_retries, store_new);
         flush.groups.push(others);
+    }
+
+    /// Asks the `question` of some `requests`, and for those that are sealed also by the ids that they had before.
+    async fn ask(
+        &self,
+        holder: &Holder,
+        question: Arc<Ids>,
+        requests: Vec<&Identity>,
+    ) -> stratum_catalog::Result<Known> {
+        let ask = |ids| self.catalog.hold(holder.clone(), ids, ASK_TIMEOUT);
+        let unsealed = Some(Identity::unsealed_question(&requests)).filter(|it| !it.is_empty());
+        let unsealed = OptionFuture::from(unsealed.map(|it| ask(it.into())));
+        let (known, unsealed) = futures::join!(ask(question), unsealed);
+        let mut known = known?;
+        if let Some(answer) = unsealed {
+            known.add_unsealed(&answer?, &requests);
+        }
+        Ok(known)
     }
 
     /// The members that state their times go first, and the others are judged again afterwards.
@@ -492,6 +508,11 @@ impl Flusher {
             Ok(CommitOutcome::AlreadyStored) => flush.groups.push(members),
             Ok(CommitOutcome::BelowFloor) => {
                 flush.knows_purges |= self.catalog.hear_news(ASK_TIMEOUT).await.is_ok();
+                // The leader would delete it only at its next sweep.
+                let rules = self.catalog.write_rules(tenant).await;
+                if has_file && rules.is_ok_and(|it| it.masking_since != masking_since) {
+                    self.store.delete(std::slice::from_ref(&object)).await.ok();
+                }
                 flush.groups.push(members)
             }
             Ok(CommitOutcome::Withdrawn) => {
@@ -655,6 +676,7 @@ impl Member {
             identity: &self.request.identity,
             findings: &mut self.request.findings,
             parts: &self.request.parts,
+            unmasked: self.request.unmasked.as_ref(),
             numbers: None,
         }
     }

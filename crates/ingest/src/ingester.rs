@@ -8,8 +8,8 @@ use std::{
 use bytes::Bytes;
 use futures::future::{Either, ready};
 use stratum_catalog::{Catalog, Level, ServiceNote, Trouble};
-use stratum_dedup::IdentityBuilder;
-use stratum_model::{DAY, Rejection, Signal, Tenant, nanos};
+use stratum_dedup::{IdentityBuilder, Sealer};
+use stratum_model::{DAY, Rejection, Signal, Tenant, Version, nanos};
 use stratum_store::Store;
 use stratum_telemetry::span;
 use tokio::time::{Instant, timeout};
@@ -25,6 +25,7 @@ use crate::{
     in_flight::InFlight,
     intake::Request,
     linger::Linger,
+    masking::{Mask, Maskers, mask_message},
     memory::Budget,
     pressure::Pressure,
     purged_ids::PurgedIds,
@@ -70,6 +71,7 @@ pub struct Ingester {
     /// For other requests, and for small ones.
     decoding: Arc<[CpuPool; 2]>,
     shedder: Arc<Shedder>,
+    maskers: Arc<Maskers>,
     pub(crate) copies: Arc<Copies>,
     pub(crate) rejection_check: Arc<RejectionCheck>,
     answer_time_max: Duration,
@@ -112,6 +114,7 @@ impl Ingester {
             cores: config.cores,
             decoding,
             shedder: Shedder::new(config.cores),
+            maskers: Arc::default(),
             copies: Arc::default(),
             rejection_check: Arc::default(),
             answer_time_max: ANSWER_TIME_MAX.saturating_add(config.flush_interval),
@@ -254,6 +257,23 @@ impl Ingester {
         Ok(ack)
     }
 
+    /// A `message` about a write of this `tenant`, without anything that it may quote of what is masked.
+    pub fn masked_message(&self, tenant: &Tenant, message: String) -> String {
+        match self.last_masker(tenant) {
+            Ok(masker) => masker.map_or(message.clone(), |it| mask_message(&it, &message)),
+            Err(error) => error.to_string(),
+        }
+    }
+
+    /// By the last masking that this node has heard of, for what it must put aside undecoded. `None` if that is off.
+    pub fn last_masker(
+        &self,
+        tenant: &Tenant,
+    ) -> Result<Option<Arc<stratum_mask::Masker>>, WriteError> {
+        let rules = self.batcher.flusher.catalog.last_write_rules(tenant);
+        self.maskers.of(tenant, &rules)
+    }
+
     /// Refuses new writes, flushes at once, and ends when every write under way has its answer.
     pub async fn drain(&self) {
         self.batcher.draining.cancel();
@@ -289,23 +309,30 @@ impl Ingester {
             envelope.idempotency_key.as_deref(),
         );
         let (signal, catalog) = (envelope.signal, &self.batcher.flusher.catalog);
-        if catalog.level() >= Level::IDS_IN_ROWS {
+        let rules = catalog.write_rules(&envelope.tenant).await;
+        let rules = rules.map_err(WriteError::unavailable)?;
+        let has_ever_masked = rules.masking_since > Version(0);
+        if has_ever_masked {
+            identity.seal_with(Sealer::new(&catalog.masking_secret(), &envelope.tenant));
+        }
+        if has_ever_masked || catalog.level() >= Level::IDS_IN_ROWS {
             identity.link_rows();
         }
         let random = catalog.random() as u32;
         let decoding = &self.decoding[usize::from(memory.is_small)];
         let (ingester, tenant) = (self.clone(), envelope.tenant.clone());
         let expired = catalog.expired_on_arrival(&tenant, signal, &clock);
-        let rules = (catalog.write_rules(&tenant).await).map_err(WriteError::unavailable)?;
         let connection = memory.connection.clone().unwrap_or_default();
         let job = move || {
             let mut intake = Intake::new(signal, clock, identity, memory);
+            let masker = ingester.maskers.of(&tenant, &rules)?;
+            intake.mask = masker.map(|it| Mask::new(it, signal));
             (intake.expired, intake.rules) = (expired, rules);
             let strain = ingester.strain_on(&tenant);
             intake.sender = Some(ingester.shedder.begin(&tenant, strain, connection));
             let decoded = decode(&mut intake);
             let sender = intake.sender.take().expect("it was just set");
-            let request = decoded.and_then(|()| intake.finish(random));
+            let request = decoded.and_then(|()| intake.finish(&tenant, random));
             ingester.account_for(tenant, sender, request.as_ref().ok());
             request
         };

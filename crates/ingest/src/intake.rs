@@ -4,15 +4,16 @@
 use std::sync::Arc;
 
 use stratum_catalog::{Clock, ExpiredOnArrival, TenantRules};
-use stratum_dedup::{Findings, Identity, IdentityBuilder, TooManyIds};
+use stratum_dedup::{Findings, Fingerprinter, Identity, IdentityBuilder, TooManyIds, line_name};
 use stratum_format::{Additions, Rows, RowsBuilder};
 use stratum_model::{
-    Level, Log, MINUTE, Nanos, Origin, Rejection, Rejections, Signal, Span, Version,
+    Level, Log, MINUTE, Nanos, Origin, Rejection, Rejections, Signal, Span, Tenant, Version,
 };
 
 use crate::{
     Reservation, WriteError,
     cpu_limit::CpuLimit,
+    masking::{Mask, Record, Unmasked, mask_message, seal_uid},
     shedding::Sender,
     urgency::{Pace, Urgency},
 };
@@ -42,6 +43,8 @@ pub struct Intake {
     unstamped_logs: Nanos,
     pub(crate) expired: ExpiredOnArrival,
     pub(crate) rules: Arc<TenantRules>,
+    /// `None` if nothing is masked.
+    pub(crate) mask: Option<Mask>,
     is_any_expired_by_rule: bool,
     builder: RowsBuilder,
     builder_has_resource: bool,
@@ -84,6 +87,7 @@ pub(crate) struct Request {
     pub rejections: Rejections,
     /// None of them is empty.
     pub parts: Vec<Rows>,
+    pub unmasked: Option<Unmasked>,
     /// The clock by which it was decoded, if that stamped a log or found a record too new. Either is
     /// wrong if the clock was behind.
     pub relies_on: Option<Clock>,
@@ -120,6 +124,7 @@ impl Intake {
             unstamped_logs: 0,
             expired: ExpiredOnArrival::default(),
             rules: Arc::default(),
+            mask: None,
             is_any_expired_by_rule: false,
             builder: RowsBuilder::new(signal),
             builder_has_resource: false,
@@ -168,7 +173,9 @@ impl Intake {
         {
             return Ok(());
         }
-        self.forbidden_service.get_or_insert_with(service);
+        if self.forbidden_service.is_none() {
+            self.forbidden_service = Some(self.service_of(origin));
+        }
         self.reject(Rejection::Forbidden);
         Err(Rejection::Forbidden)
     }
@@ -268,12 +275,19 @@ impl Intake {
     ) -> Result<(), WriteError> {
         let (time, verdict) = self.begin_log(origin, log, additions.level)?;
         self.identity.add_log(origin, log, time, verdict);
+        let name = (self.identity.sealer()).and_then(|it| Some((line_name(log)?.to_owned(), it)));
         stratum_dedup::strip_line(log);
+        if let Some((name, sealer)) = name {
+            seal_uid(log, &name, sealer);
+        }
         let is_time_observed = log.time == 0 && log.observed_time.is_some();
         log.time = time;
-        self.push(origin, time, verdict, |builder| {
-            builder.push_parsed_log(log, additions, is_time_observed)
-        })
+        self.push(
+            origin,
+            time,
+            verdict,
+            Record::Log(log, additions, is_time_observed),
+        )
     }
 
     /// Stores `row`, under the identity of what was `sent` from that source. The row cannot give that back, so its
@@ -292,7 +306,15 @@ impl Intake {
         self.identity.add_log(source, &sent, time, verdict);
         self.identity.note_rewritten();
         row.time = time;
-        self.push(origin, time, verdict, |builder| builder.push_log(&row))?;
+        if let Some((sealer, name)) = self.identity.sealer().zip(line_name(&sent)) {
+            seal_uid(&mut row, name, sealer);
+        }
+        self.push(
+            origin,
+            time,
+            verdict,
+            Record::Log(&row, &Additions::default(), false),
+        )?;
         Ok(verdict)
     }
 
@@ -319,7 +341,18 @@ impl Intake {
         let verdict = self.judge_record(origin, time, || None)?;
         self.pace.count(time.saturating_add(span.duration_ns));
         self.identity.add_span(origin, span, time, verdict);
-        self.push(origin, time, verdict, |builder| builder.push_span(span))
+        self.push(origin, time, verdict, Record::Span(span))
+    }
+
+    /// A `message` for the sender, without anything that it may quote of what is masked.
+    pub fn masked(&self, message: String) -> String {
+        (self.mask.as_ref()).map_or(message.clone(), |it| mask_message(it.masker(), &message))
+    }
+
+    /// That which the rows of an `origin` have.
+    fn service_of(&self, origin: &Origin) -> String {
+        let masked = (self.mask.as_ref()).and_then(|it| it.masker().scanner().origin(origin));
+        RowsBuilder::service_of(masked.as_ref().unwrap_or(origin))
     }
 
     /// Whether any record so far is not rejected.
@@ -335,7 +368,7 @@ impl Intake {
     /// The decoder's buffers must be gone by now.
     ///
     /// `random` stands for a request that has no id.
-    pub(crate) fn finish(mut self, random: u32) -> Result<Request, WriteError> {
+    pub(crate) fn finish(mut self, tenant: &Tenant, random: u32) -> Result<Request, WriteError> {
         if !self.builder.is_empty() {
             self.end_part();
         }
@@ -356,11 +389,20 @@ impl Intake {
             ended_blocks,
             pace,
             rules,
+            mask,
             ..
         } = self;
         let mut identity = identity.finish().map_err(too_many_ids)?;
         let rows = parts.iter().flat_map(Rows::iter);
         identity.note_rows(rows.map(|row| (row.service(), row.severity().name())));
+        let unmasked = mask.and_then(Mask::finish);
+        if let Some(unmasked) = &unmasked {
+            let sealer = identity
+                .unsealed()
+                .expect("a tenant that masks has its ids sealed")
+                .sealer;
+            parts = unmasked.seal(parts, sealer, Fingerprinter::new(tenant, signal));
+        }
         if let Some(mut deliveries) = identity.deliveries(random) {
             parts = Vec::from_iter(parts.into_iter().map(|it| it.delivered(&mut deliveries)));
         }
@@ -368,7 +410,8 @@ impl Intake {
             parts = Vec::from_iter(parts.into_iter().map(|it| it.with_links(&mut links)));
         }
         parts = crate::tombstones::with_names(parts, &identity);
-        let part_bytes: usize = parts.iter().map(Rows::memory_bytes).sum();
+        let part_bytes = parts.iter().map(Rows::memory_bytes).sum::<usize>()
+            + unmasked.as_ref().map_or(0, Unmasked::memory_bytes);
         // A request that fits at all is let through, if need be with the whole budget to itself.
         let bytes = ((part_bytes + identity.memory_bytes()) * FLUSH_FACTOR).min(memory.bytes_max());
         memory.expect(0);
@@ -381,6 +424,7 @@ impl Intake {
             identity,
             rejections,
             parts,
+            unmasked,
             relies_on: is_relied_on.then_some(clock),
             relies_on_rules,
             masking_since: rules.masking_since,
@@ -419,7 +463,7 @@ impl Intake {
         if !self.is_expired_by_rule(time, origin, &level) {
             return Ok(());
         }
-        let (service, level) = (RowsBuilder::service_of(origin), level().map(Level::name));
+        let (service, level) = (self.service_of(origin), level().map(Level::name));
         self.is_any_expired_by_rule = true;
         let is_too_old = (self.expired.too_old.iter()).any(|it| it.covers(&service, level, time));
         self.rejections.add(match is_too_old {
@@ -438,7 +482,7 @@ impl Intake {
         if self.expired.rows.iter().all(|it| it.before <= time) {
             return false;
         }
-        let (service, level) = (RowsBuilder::service_of(origin), level().map(Level::name));
+        let (service, level) = (self.service_of(origin), level().map(Level::name));
         (self.expired.rows.iter()).any(|it| it.covers(&service, level, time))
     }
 
@@ -447,19 +491,18 @@ impl Intake {
         origin: &Origin,
         time: Nanos,
         verdict: Result<(), Rejection>,
-        push_row: impl FnOnce(&mut RowsBuilder),
+        record: Record,
     ) -> Result<(), WriteError> {
         self.cpu_limit.check(!self.builder_has_scope)?;
         if verdict.is_err() {
             return self.charge();
         }
+        let mask = self.mask.as_mut().filter(|_| !self.builder_has_scope);
+        let masked_origin = mask.and_then(|it| it.set_origin(origin));
+        let stored_origin = masked_origin.as_ref().unwrap_or(origin);
         if !self.builder_has_resource {
-            self.builder.set_origin(origin);
-            if self
-                .is_allowed
-                .as_ref()
-                .is_some_and(|it| !it(self.builder.service()))
-            {
+            self.builder.set_origin(stored_origin);
+            if (self.is_allowed.as_ref()).is_some_and(|it| !it(&RowsBuilder::service_of(origin))) {
                 return Err(WriteError::ForbiddenService(
                     self.builder.service().to_owned(),
                 ));
@@ -469,13 +512,20 @@ impl Intake {
                 sender.begin_run(self.builder.service(), age, self.buffer_bytes)?;
             }
         } else if !self.builder_has_scope {
-            self.builder.set_scope(origin);
+            self.builder.set_scope(stored_origin);
         }
         (self.builder_has_resource, self.builder_has_scope) = (true, true);
         if self.builder.is_empty() {
             self.first_origin_bytes = self.builder.memory_bytes();
         }
-        push_row(&mut self.builder);
+        match &mut self.mask {
+            None => record.push_to(&mut self.builder),
+            Some(mask) => {
+                if let Some(body_bytes) = mask.push(&mut self.builder, origin, record) {
+                    self.identity.note_masked_text(body_bytes);
+                }
+            }
+        }
         self.sender.iter_mut().for_each(Sender::count_record);
         self.charge()?;
         // Columns are full at a power of two. A part that ended just after it would be half empty.
@@ -492,7 +542,7 @@ impl Intake {
 
     fn charge_with(&mut self, coming_bytes: usize) -> Result<(), WriteError> {
         let held = self.part_bytes + self.builder.memory_bytes() + self.identity.memory_bytes();
-        let row_bytes = held + coming_bytes;
+        let row_bytes = held + self.mask.as_ref().map_or(0, Mask::memory_bytes) + coming_bytes;
         if row_bytes > self.row_bytes_charged {
             self.row_bytes_charged = row_bytes + CHARGE_STEP_BYTES;
             self.hold_buffers(self.buffer_bytes)?;

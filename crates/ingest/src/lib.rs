@@ -7,6 +7,7 @@
 //!    (`stratum_dedup`, `copies`, `flush`), and however late (`row_finder`).
 //! 3. All that a write holds is charged to one budget, and overload is refused before it costs CPU
 //!    (`memory`, `cpu_pool`). Late records and heavy senders are refused first (`shedding`).
+//! 4. What a tenant masks is in no row, and no hash of it is stored but under a secret (`masking`).
 //!
 //! Nothing here knows a wire format: the caller's decoder fills an [`Intake`].
 
@@ -24,6 +25,7 @@ mod ingester;
 mod intake;
 mod joined_lines;
 mod linger;
+mod masking;
 mod memory;
 mod pressure;
 mod purged_ids;

@@ -49,7 +49,7 @@ use self::{
     reader::{Hit, Reader},
     wanted::{Key, SoughtRows, Wanted},
 };
-use crate::{WriteError, retry_check::refusal};
+use crate::{WriteError, masking::Unmasked, retry_check::refusal};
 
 /// Outlasts a takeover. Reads that have begun by then go on, and are cached for the next try.
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -114,6 +114,7 @@ pub(crate) struct Subject<'a> {
     pub identity: &'a Identity,
     pub findings: &'a mut Findings,
     pub parts: &'a [Rows],
+    pub unmasked: Option<&'a Unmasked>,
     /// If the `parts` are those of a whole file: the place of each row there, and that of the request's first.
     pub numbers: Option<(Arc<[u32]>, u32)>,
 }

@@ -41,6 +41,7 @@ mod equal_rows;
 mod flushes;
 mod joined_lines;
 mod late_retries;
+mod masking;
 mod purges;
 mod retry_checks;
 mod slow_retries;
@@ -143,7 +144,7 @@ impl Cluster {
         let memory = Budget::new(16 << 20, 0).admit(&Tenant::default()).unwrap();
         let mut intake = Intake::new(Signal::Logs, clock, identity, memory);
         decode(&mut intake);
-        let request = intake.finish(0).unwrap();
+        let request = intake.finish(&Tenant::default(), 0).unwrap();
         let (reply, promise) = Arc::<Copies>::default().enter(&request);
         (
             Member {

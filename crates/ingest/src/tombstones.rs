@@ -32,11 +32,13 @@ pub fn identify(tenant: &Tenant, signal: Signal, row: Row) -> [u8; Tombstone::ID
 
 /// Fills the column `_name` in the `parts` of a request, so that [`add_row_ids`] can give their ids back.
 pub(crate) fn with_names(parts: Vec<Rows>, identity: &Identity) -> Vec<Rows> {
+    // A sealed id does not follow from the uid.
     let shows_uid = |row: Row| {
         let mut attributes = row.attributes(AttributeMap::Attributes);
-        attributes.any(|(key, value)| {
-            row.key(AttributeMap::Attributes, key) == StoredRowIds::UID_KEY && !value.is_empty()
-        })
+        identity.unsealed().is_none()
+            && attributes.any(|(key, value)| {
+                row.key(AttributeMap::Attributes, key) == StoredRowIds::UID_KEY && !value.is_empty()
+            })
     };
     if !identity.has_record_names() {
         return parts;
@@ -52,7 +54,10 @@ pub fn add_row_ids(ids: &mut StoredRowIds, row: Row) {
     if let Some(name) = row.record_name() {
         ids.add_name(name, row.time(), class());
     }
-    match row.named(StoredRowIds::UID_KEY) {
+    match row
+        .named(StoredRowIds::UID_KEY)
+        .filter(|_| row.seal().is_none())
+    {
         Some((origin, Restored::Span(span))) => ids.add_span(&origin, &span),
         Some((origin, Restored::Log(log))) if StoredRowIds::names_itself(&log) => {
             ids.add_log(&origin, log, class())

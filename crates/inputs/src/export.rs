@@ -99,6 +99,22 @@ pub fn compression(headers: &HeaderMap, header_name: &str) -> Result<Compression
 /// gets the reply.
 pub async fn export<R: Send + 'static>(
     node: &Node,
+    principal: Principal,
+    signal: Signal,
+    input: Result<(Packing, impl Decoder<R>), Failure>,
+    head: &Parts,
+    body: Body,
+) -> Result<(Ack, R), Failure> {
+    let tenant = principal.tenant.clone();
+    let mut outcome = write(node, principal, signal, input, head, body).await;
+    if let (Err(failure), Ok(ingester)) = (&mut outcome, node.ingester()) {
+        failure.message = ingester.masked_message(&tenant, std::mem::take(&mut failure.message));
+    }
+    outcome
+}
+
+async fn write<R: Send + 'static>(
+    node: &Node,
     Principal {
         tenant,
         quota,

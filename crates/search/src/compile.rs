@@ -23,7 +23,7 @@ pub(crate) use self::{
 use crate::{
     field::Names,
     mistake::{Mistake, Result},
-    purged_values::{ANYWHERE, in_any_text},
+    purged_values::{ANYWHERE, HAS, in_any_text, with_secret},
     relation::Relation,
     syntax::{Form, Query, Term},
 };
@@ -106,6 +106,7 @@ impl<'a> Compiler<'a> {
                 let test = |term: &Term| match term.field.as_deref() {
                     Some(EVERY_KEY) => text::in_any_value(names.signal, term),
                     Some(ANYWHERE) => Ok(in_any_text(names.signal, term)),
+                    Some(HAS) => with_secret(names.signal, term),
                     Some(name) => fields::field_or_text(names, name, term),
                     None => Ok(text::free_text(names.signal, term)),
                 };

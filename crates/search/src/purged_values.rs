@@ -10,11 +10,14 @@ use stratum_plan::{
 
 use crate::{
     Search,
+    mistake::{Mistake, Result},
     syntax::{Comparison, Form, Query, StepKind, Term},
 };
 
 /// The field of a term that [`Search::anywhere`] has widened. No keyboard has it.
 pub(crate) const ANYWHERE: &str = "\0";
+/// `stratum.has:card` finds the records with a card number in any text.
+pub(crate) const HAS: &str = "stratum.has";
 
 impl Search {
     /// The search that also finds its bare terms, and those of `*:`, within any text of a record, such as a status
@@ -86,8 +89,19 @@ fn widen(query: &mut Query) -> bool {
     }
 }
 
-/// The rows in which the `term` occurs. Maps, events and links are searched as their JSON, which has their keys.
-pub(crate) fn in_any_text(signal: Signal, term: &Term) -> Predicate {
+/// The rows that have what a `term` of the field [`HAS`] names.
+pub(crate) fn with_secret(signal: Signal, term: &Term) -> Result<Predicate> {
+    if (term.comparison, &*term.value) != (Comparison::Is, "card") {
+        return Err(Mistake::new(term.at.clone(), "write stratum.has:card"));
+    }
+    let texts = texts_of(signal).chain([Fixed::Service.into()]);
+    Ok(Predicate::any(texts.map(|it| {
+        Predicate::Exists(it.extract(Extraction::CardNumber))
+    })))
+}
+
+/// All but the service. Maps, events and links are their JSON, which has their keys.
+fn texts_of(signal: Signal) -> impl Iterator<Item = Scalar> + Clone {
     let is_free_text = |column: &Fixed| {
         matches!(column.storage(), Storage::Label | Storage::Prose)
             && !column.is_internal()
@@ -96,7 +110,11 @@ pub(crate) fn in_any_text(signal: Signal, term: &Term) -> Predicate {
     let columns = Fixed::of(signal).iter().copied().filter(is_free_text);
     let maps = [AttributeMap::Attributes, AttributeMap::Resource]
         .map(|it| Scalar::Column(Column::Whole(it)).extract(Extraction::AsJson));
-    let texts = (columns.map(Scalar::from).chain(maps)).chain(Scalar::texts_of_origin());
+    (columns.map(Scalar::from).chain(maps)).chain(Scalar::texts_of_origin())
+}
+
+/// The rows in which the `term` occurs.
+pub(crate) fn in_any_text(signal: Signal, term: &Term) -> Predicate {
     let with_pieces = |value: &str| {
         let pieces = pieces_of(value, term.form);
         Pattern::LikeInAnyCase(like([&[""], &*pieces, &[""]].concat()))
@@ -110,7 +128,7 @@ pub(crate) fn in_any_text(signal: Signal, term: &Term) -> Predicate {
         }
     };
     patterns.dedup();
-    let tests = itertools::iproduct!(texts, patterns);
+    let tests = itertools::iproduct!(texts_of(signal), patterns);
     Predicate::any(tests.map(|(text, pattern)| Predicate::Matches(text, pattern)))
 }
 
@@ -156,7 +174,9 @@ fn names_a_service_or_level(term: &Term) -> bool {
 }
 
 fn is_value(term: &Term) -> bool {
-    !names_a_service_or_level(term) && !value_of(term).is_empty()
+    !names_a_service_or_level(term)
+        && term.field.as_deref() != Some(HAS)
+        && !value_of(term).is_empty()
 }
 
 /// Without the quotes or the stars around it.

@@ -1,5 +1,6 @@
-//! What operators ask of a node: readiness, metrics, status, `retention`, `purges` and `usage`.
+//! What operators ask of a node: readiness, metrics, status, `retention`, `masking`, `purges` and `usage`.
 
+mod masking;
 mod purges;
 mod retention;
 mod usage;
@@ -27,7 +28,7 @@ pub fn routes(router: DescribedRouter) -> DescribedRouter {
     let public = Policy::json(Kind::Public);
     let scrape = Policy::json(Kind::Control(&[Metrics, Admin]));
     let look = Policy::json(Kind::Control(&[Read, Admin]));
-    usage::routes(purges::routes(retention::routes(router)))
+    usage::routes(purges::routes(masking::routes(retention::routes(router))))
         .route(Method::GET, "/api/v1/status", look, status, about_status)
         .route(Method::GET, "/ready", public, ready, about_ready)
         .route(Method::GET, "/metrics", scrape, metrics, about_metrics)

@@ -189,16 +189,12 @@ impl Transaction {
         outcome
     }
 
-    /// A commit that does not say how its file was masked, as an adoption's does not, must be named after the last change.
+    /// Its file must also be named after the last change, so that an adoption and a recovery can tell by the name alone.
     fn is_masked_as_due(&self, commit: &Operation) -> bool {
-        let since = |tenant| self.head.write_rules.of(tenant).masking_since;
-        match (&commit.masked_as_of, &commit.change) {
-            (Some((tenant, version)), _) => since(tenant) == *version,
-            (None, Change::Commit { entry, .. }) => {
-                (entry.iter()).all(|it| since(&it.object.tenant) <= it.object.began)
-            }
-            (None, _) => true,
-        }
+        let since = |tenant: &_| self.head.write_rules.of(tenant).masking_since;
+        let files = commit.change.uploads();
+        (commit.masked_as_of.iter()).all(|(tenant, version)| since(tenant) == *version)
+            && files.iter().all(|it| since(&it.tenant) <= it.began)
     }
 
     /// Whether an object that was named at this version is sure to be there still. One from a later

@@ -6,7 +6,8 @@
 //!
 //! A legacy file has other ids than a newer one. Newer files keep some of those too, so it ranks after
 //! them, but its repeats may still go unnoticed. However, no leader that makes copies of commits has
-//! ever added a legacy file, so any such copy tells for good whether it was committed.
+//! ever added a legacy file, so any such copy tells for good whether it was committed. The same goes for a file that was
+//! named before its tenant's masking last changed, and which may hold what is now to be masked.
 //!
 //! The ids of all these files would not fit in memory. So those in question are taken a batch at a
 //! time, and the ids of the others are read again and matched against the batch (a block nested loop
@@ -195,7 +196,11 @@ fn sort<'a>(
             // It was never committed, and would only make queries fail.
             plan.warnings.push(RecoveryWarning::Damaged(file.clone()));
             continue;
-        } else if upload.is_legacy() && !merged.contains(file) && inventory.knows_all_commits {
+        } else if (upload.is_legacy()
+            || file.began < inventory.write_rules.of(&file.tenant).masking_since)
+            && !merged.contains(file)
+            && inventory.knows_all_commits
+        {
             plan.uncommitted.push(upload);
             continue;
         } else {

@@ -72,6 +72,8 @@ pub struct FileInventory {
     pub committed: HashSet<ObjectName>,
     /// Whether those are all that were live at the last commit, but for the checkpoint's.
     pub knows_all_commits: bool,
+    /// Those of that commit.
+    pub write_rules: crate::state::WriteRules,
     /// Whether the last leader has also left word that it acknowledged no later commit.
     pub knows_all_acks: bool,
     pub markers: Markers,

@@ -327,6 +327,22 @@ fn a_legacy_try_that_was_never_committed_is_left_out_or_doubted() {
     assert_eq!(outcome(&inventory, None), (2, 2, vec![]));
 }
 
+#[test]
+fn an_upload_that_a_change_of_the_masking_has_overtaken_is_left_out_unless_it_was_committed() {
+    let upload = try_of_a_request("2:a", 20);
+    let (file, mut inventory) = (upload.entry.object.clone(), inventory_of([upload]));
+    inventory.knows_all_commits = true;
+    assert_eq!(plan_of(None, &inventory).files.len(), 1);
+    let cards = crate::RuleChange::SetMasking(stratum_model::Masking {
+        cards: true,
+        ..Default::default()
+    });
+    assert!((inventory.write_rules).change(&file.tenant, &cards, Version(3)));
+    assert_eq!(plan_of(None, &inventory).files.len(), 0);
+    inventory.committed.insert(file);
+    assert_eq!(plan_of(None, &inventory).files.len(), 1);
+}
+
 /// How many files are kept of a first try that the last commit does not know, and its retry.
 fn tries_kept(key: Option<&[u8]>, is_abandoned: bool) -> usize {
     let first = flush_of_a_log("1:a", key, 10);

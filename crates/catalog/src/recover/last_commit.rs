@@ -13,6 +13,7 @@ use crate::{
     error::Result,
     leader::{CommitCopy, CopyName, LoggedFiles, OnlyLogged},
     rebuild::{Checkpoint, FileInventory, LiveList, RecoveryWarning, missing_among},
+    state::WriteRules,
 };
 
 /// The highest version that has a copy.
@@ -102,6 +103,12 @@ impl LastCommit {
         let fits =
             |it: &CommitCopy| !it.is_of_recovery && it.checkpoint == Some(checkpoint.version);
         self.is_current && self.copies.iter().all(fits)
+    }
+
+    /// The older, if a deposed leader has left others.
+    pub fn write_rules(&self) -> WriteRules {
+        let all = self.copies.iter().map(|it| &it.write_rules);
+        all.min_by_key(|it| it.since).cloned().unwrap_or_default()
     }
 
     /// Files that were committed, whichever of the copies is the true one.

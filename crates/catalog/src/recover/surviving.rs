@@ -143,6 +143,7 @@ impl SurvivingObjects {
                 damaged: short,
                 committed: last_commit.committed(),
                 knows_all_commits: last_commit.names_all_files(),
+                write_rules: last_commit.write_rules(),
                 markers: Markers::list(bucket).await?,
                 last_live,
                 ..FileInventory::default()

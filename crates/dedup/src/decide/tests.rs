@@ -11,8 +11,8 @@ use stratum_wire::{decode, encode};
 
 use crate::{
     BlockTimes, Cutoff, Depth, EqualRows, FileIds, Findings, Fingerprint, Fingerprinter, IdHorizon,
-    IdKind, IdSet, Identity, IdentityBuilder, Ids, Known, RowClass, Search, Selection, Sought,
-    StoredAs, StoredRowIds, set::newest_row,
+    IdKind, IdSet, Identity, IdentityBuilder, Ids, Known, RowClass, Sealer, Search, Selection,
+    Sought, StoredAs, StoredRowIds, set::newest_row,
 };
 
 mod by_ids;
@@ -158,11 +158,41 @@ struct Row {
     name: Option<String>,
     /// Whether it was sent at feature level 3.
     is_of_level_3: bool,
+    /// Whether something of it is masked, so that only its seal can be compared.
+    is_masked: bool,
     /// Its block, and its place in its request.
     place: (usize, usize),
     version: Version,
     /// Only its tombstone is left.
     is_purged: bool,
+}
+
+impl Row {
+    /// As a reader works it out from what is stored.
+    fn stored_fingerprint(&self, delivery: Option<Delivery>) -> Fingerprint {
+        let seal = || sealer().record(self.record.fingerprint(self.time, None));
+        match self.is_masked {
+            true => fingerprinter().sealed(seal(), delivery),
+            false => self.record.fingerprint(self.time, delivery),
+        }
+    }
+
+    fn stored_content(&self) -> u64 {
+        let content = self.record.content(self.time);
+        if self.is_masked {
+            sealer().content(content)
+        } else {
+            content
+        }
+    }
+}
+
+fn sealer() -> Sealer {
+    Sealer::new(&[7; 32], &Tenant::default())
+}
+
+fn fingerprinter() -> Fingerprinter {
+    Fingerprinter::new(&Tenant::default(), Signal::Logs)
 }
 
 /// A request that has been decoded.
@@ -219,6 +249,8 @@ pub(crate) struct Store {
     has_rule: bool,
     /// Whether it is at feature level 3.
     has_links: bool,
+    /// Which records it masks, by a bit for each of 64 classes. `None` if it never has masked any.
+    masking: Option<u64>,
     now: Nanos,
 }
 
@@ -233,6 +265,7 @@ impl Default for Store {
             floors: Vec::new(),
             has_rule: false,
             has_links: true,
+            masking: None,
             now: START,
         }
     }
@@ -366,6 +399,9 @@ impl Store {
         if self.has_links {
             builder.link_rows();
         }
+        if self.masking.is_some() {
+            builder.seal_with(sealer());
+        }
         let mut places = 0..;
         for (block, records) in request.blocks.iter().enumerate() {
             for (record, place) in records.iter().zip(&mut places) {
@@ -382,6 +418,9 @@ impl Store {
                     fingerprint: Fingerprint::from_bytes([0; 21]),
                     name: None,
                     is_of_level_3: self.has_links,
+                    is_masked: self
+                        .masking
+                        .is_some_and(|it| it >> (record.content(0) % 64) & 1 == 1),
                     place: (block, place),
                     version: Version(0),
                     is_purged: false,
@@ -408,10 +447,7 @@ impl Store {
             .flatten()
             .chain(std::iter::repeat(None));
         for (row, link) in std::iter::zip(&mut rows, links) {
-            row.fingerprint = row
-                .record
-                .fingerprint(row.time, row.delivery)
-                .with_link(link);
+            row.fingerprint = row.stored_fingerprint(row.delivery).with_link(link);
         }
         if identity.has_record_names() {
             let names = identity.record_names(std::iter::repeat(false));
@@ -444,6 +480,11 @@ impl Store {
             let identities = tries.iter().map(|it| &it.identity).collect_vec();
             let all = Selection::of_new(&identities).ids;
             known.stored = self.stored(&Identity::question(&identities, &all));
+            let unsealed = Known {
+                stored: self.stored(&Identity::unsealed_question(&identities)),
+                ..known.clone()
+            };
+            known.add_unsealed(&unsealed, &identities);
             let gains = |it: &mut Try| {
                 (it.identity
                     .take_further_ids(&known.stored, &all, &self.floors))
@@ -490,9 +531,18 @@ impl Store {
                 continue;
             }
             let (key, content) = (identity.delivery_of_key(), || record.content(probe.time));
-            sought.push(Sought::new(probe.row, *delivery, key, content, |it| {
-                record.fingerprint(probe.time, it)
-            }));
+            let fingerprint = |it| record.fingerprint(probe.time, it);
+            sought.push(match identity.unsealed() {
+                Some(it) => Sought::in_any_form(
+                    (it, &mut fingerprinter()),
+                    probe.row,
+                    *delivery,
+                    key,
+                    content(),
+                    fingerprint,
+                ),
+                None => Sought::new(probe.row, *delivery, key, content, fingerprint),
+            });
         }
         let newest = search
             .probes
@@ -508,14 +558,19 @@ impl Store {
             if row.is_purged {
                 let delivery = crate::tombstone_delivery(row.delivery, row.fingerprint.link);
                 equal.add_purged(
-                    Fingerprint::from_bytes(row.record.fingerprint(row.time, delivery).to_bytes()),
-                    row.record.content(row.time),
+                    Fingerprint::from_bytes(row.stored_fingerprint(delivery).to_bytes()),
+                    row.stored_content(),
                 );
             } else if Some(row.version) <= newest && !self.is_dropped(row) {
                 equal.add(row.fingerprint);
             }
-            let block =
-                (row.delivery).and_then(|it| BlockTimes::block_of(it, row.fingerprint.resource));
+            let resource = fingerprinter().resource(&row.record.origin);
+            let resource = if row.is_masked {
+                sealer().resource(resource)
+            } else {
+                resource
+            };
+            let block = (row.delivery).and_then(|it| BlockTimes::block_of(it, resource));
             block.inspect(|&block| blocks.add(block, row.time));
         }
         match search.wants_gaps {

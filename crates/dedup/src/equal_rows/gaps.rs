@@ -3,6 +3,7 @@
 //! A row keeps a hash of its block, but not its place there. So times have to do: two rows count as neighbours if
 //! their block has no row between their times that the request lacks.
 
+use ahash::AHashMap;
 use itertools::{EitherOrBoth, Itertools};
 use stratum_model::{Delivery, MINUTE, Nanos, TimeRange};
 
@@ -18,21 +19,27 @@ pub struct Gap {
     pub row: u32,
     pub times: TimeRange,
     block: u32,
+    /// What that block is in the rows of other tries, if the request is sealed.
+    other_forms: Option<[u32; 2]>,
     is_of_block: bool,
 }
 
 /// The times of the rows of some stored blocks, as far as they lie in some [`Gap`]s.
 pub struct BlockTimes {
-    /// In order.
-    blocks: Vec<u32>,
+    /// Each form of each, with the block that it stands for.
+    blocks: AHashMap<u32, u32>,
     rows: Vec<(u32, Nanos)>,
 }
 
 impl BlockTimes {
     /// With none found yet.
     pub fn of(gaps: impl Iterator<Item = Gap>) -> Self {
+        let forms = |gap: Gap| {
+            let all = gap.other_forms.into_iter().flatten().chain([gap.block]);
+            all.map(move |it| (it, gap.block))
+        };
         Self {
-            blocks: gaps.map(|it| it.block).dedup().sorted_unstable().collect(),
+            blocks: gaps.flat_map(forms).collect(),
             rows: Vec::new(),
         }
     }
@@ -49,7 +56,7 @@ impl BlockTimes {
 
     /// Each stored row in any of the gaps must be added once. Others may be.
     pub fn add(&mut self, block: u32, time: Nanos) {
-        if self.blocks.binary_search(&block).is_ok() {
+        if let Some(&block) = self.blocks.get(&block) {
             self.rows.push((block, time));
         }
     }
@@ -106,6 +113,7 @@ impl Identity {
             row: equal[usize::from(!is_of_block)] as u32,
             times: TimeRange { min, max },
             block,
+            other_forms: self.other_forms_of_keyed(block),
             is_of_block,
         })
     }

@@ -9,7 +9,7 @@ use super::{
     capacity_bytes, id, keyed, line, sent_time, ties, value_of,
 };
 use crate::{
-    IdKind,
+    IdKind, Sealer,
     digest::{Hasher, Tag},
     evidence::{Row, has_certain_times, has_identity, is_certain, shows_ticks},
 };
@@ -35,6 +35,7 @@ pub struct IdentityBuilder {
     waiting_bytes: usize,
     /// `None` without a key.
     pub(super) keyed: Option<keyed::Records>,
+    sealer: Option<Sealer>,
     pub(super) identity: Identity,
 }
 
@@ -55,6 +56,7 @@ impl IdentityBuilder {
             waiting: Vec::new(),
             waiting_bytes: 0,
             keyed: has_idempotency_key.then(keyed::Records::default),
+            sealer: None,
             identity: Identity {
                 has_idempotency_key,
                 key_hash,
@@ -74,6 +76,15 @@ impl IdentityBuilder {
     /// pairs with rejected neighbours are stored, and their rows show their block whatever its order.
     pub fn link_rows(&mut self) {
         self.identity.has_links = true;
+    }
+
+    /// For a tenant that has ever masked anything. It needs the feature level of links.
+    pub fn seal_with(&mut self, sealer: Sealer) {
+        self.sealer = Some(sealer);
+    }
+
+    pub fn sealer(&self) -> Option<Sealer> {
+        self.sealer
     }
 
     /// Says of the last log that a parser has made its row, which cannot give back what was sent.
@@ -251,10 +262,13 @@ impl IdentityBuilder {
             keyed.note_repeats(&mut self.identity, &mut self.hasher);
         }
         let identity = &mut self.identity;
+        if let Some(sealer) = self.sealer {
+            identity.seal(sealer);
+        }
         if !identity.refused.is_empty()
             || (0..identity.rows.len()).any(|at| identity.is_arrival(at))
         {
-            identity.add_places();
+            identity.derive(Identity::add_places);
         }
         if identity.parts.len() > PARTS_MAX {
             return Err(TooManyIds);

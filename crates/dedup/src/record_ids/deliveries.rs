@@ -52,6 +52,7 @@ impl Identity {
             .and_then(|it| it.hashes)
             .into_iter()
             .flatten()
+            .flat_map(|it| self.forms_of(it))
     }
 
     fn weak_block_of(&self, at: usize) -> Option<&WeakBlock> {
@@ -63,8 +64,9 @@ impl Identity {
     pub fn deliveries(&self, random: u32) -> Option<impl Iterator<Item = Option<Delivery>>> {
         let of_request = Delivery::Request(self.request.map_or(random, |it| it.hash as u32));
         // A node of release 0.3 seeks only the hash of the block as it was sent.
-        let of_block =
-            |[sent, sorted]: [u32; 2]| Delivery::Block(if self.has_links { sorted } else { sent });
+        let of_block = |[sent, sorted]: [u32; 2]| {
+            Delivery::Block(self.stored_bits(if self.has_links { sorted } else { sent }))
+        };
         let of_key = self.delivery_of_key();
         let mut blocks = self.weak_blocks.iter().peekable();
         let rows = (0..).zip(&self.rows).map(move |(at, row)| {

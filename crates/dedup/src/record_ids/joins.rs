@@ -68,6 +68,16 @@ impl IdentityBuilder {
     }
 }
 
+impl IdentityBuilder {
+    /// Says of the last accepted log that masking has left its text with so many `bytes`.
+    pub fn note_masked_text(&mut self, bytes: usize) {
+        let last = self.identity.joins.last_mut();
+        if let Some(join) = last.filter(|it| it.row + 1 == self.accepted_records) {
+            join.bytes = bytes as u32;
+        }
+    }
+}
+
 impl Identity {
     /// Each log of which several lines are `kept`: the row of the first of those, and the others. `None` keeps all.
     pub fn joined_logs(&self, kept: Option<&[bool]>) -> impl Iterator<Item = (u32, Vec<Join>)> {

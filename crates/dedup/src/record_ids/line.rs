@@ -29,6 +29,14 @@ pub fn named_line(name: String, time: Nanos) -> Log<'static> {
     }
 }
 
+/// That of a log which ends with [`KEY`].
+pub fn line_name<'l>(log: &'l Log) -> Option<&'l str> {
+    match Line::of(log)?.name {
+        Value::Text(name) => Some(name),
+        _ => None,
+    }
+}
+
 /// Takes [`KEY`] off a log whose ids have been worked out.
 pub fn strip_line(log: &mut Log) {
     if Line::of(log).is_some() {

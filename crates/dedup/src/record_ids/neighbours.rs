@@ -42,14 +42,14 @@ impl Neighbour {
     fn bits(&self) -> u32 {
         (self.hash as u32).max(1)
     }
-
-    /// Whether a row with this `link` had it on that `side`.
-    pub fn is_in(&self, link: u64, side: Side) -> bool {
-        (link >> side.shift()) as u32 == self.bits()
-    }
 }
 
 impl Identity {
+    /// Whether a row with this `link` had the `neighbour` on that `side`.
+    pub(crate) fn is_linked(&self, link: u64, neighbour: &Neighbour, side: Side) -> bool {
+        (self.forms_of(neighbour.bits())).contains(&((link >> side.shift()) as u32))
+    }
+
     /// The record on that `side` of a log that has pairs. If that is rejected, then also the next row of its block.
     pub(crate) fn neighbours(&self, at: usize, side: Side) -> impl Iterator<Item = Neighbour> {
         let has_pairs =
@@ -87,8 +87,9 @@ impl Identity {
         let has_pairs = !self.requires_certainty && !self.record_hashes.is_empty();
         let link = move |at| {
             let half = |side: Side| {
-                (self.neighbours(at, side).next())
-                    .map_or(0, |it| u64::from(it.bits()) << side.shift())
+                (self.neighbours(at, side).next()).map_or(0, |it| {
+                    u64::from(self.stored_bits(it.bits())) << side.shift()
+                })
             };
             let has_hash = has_pairs && self.record_hashes.get(at).is_some_and(|it| *it != 0);
             match self.key_beside_delivery(at) {

@@ -63,13 +63,14 @@ impl Identity {
             receipt.is_some_and(|it| !self.rows[rows].iter().all(|row| it.covers(row)))
         };
         if !had_holes && all.any(is_uncovered) {
-            self.add_places();
+            self.derive(Self::add_places);
         }
         if !(floors.is_empty()
             || stored.is_empty()
             || self.parts.iter().any(|it| it.shape == Shape::Mark))
+            && (self.names_under(floors)).any(|it| stored[it.kind].contains(it.id))
         {
-            self.add_marks(stored, floors);
+            self.derive(|it| it.add_marks(floors));
         }
         match self.parts.len() > PARTS_MAX {
             true => Err(TooManyIds),
@@ -77,18 +78,18 @@ impl Identity {
         }
     }
 
-    /// For all its logs under a floor, if any of them is `stored`.
-    fn add_marks(&mut self, stored: &Ids, floors: &[Expiry]) {
+    /// Those of its logs with a uid and a time that lie under any of the `floors`.
+    fn names_under(&self, floors: &[Expiry]) -> impl Iterator<Item = &Part> {
         let names = self
             .parts
             .iter()
             .filter(|it| it.shape == Shape::Named && it.kind == IdKind::Record);
-        let names = names.filter(|it| self.is_under_a_floor(it.range().start, floors));
-        if !names.clone().any(|it| stored[it.kind].contains(it.id)) {
-            return;
-        }
+        names.filter(|it| self.is_under_a_floor(it.range().start, floors))
+    }
+
+    fn add_marks(&mut self, floors: &[Expiry]) {
         let mut hasher = unkeyed_hasher();
-        let marks = Vec::from_iter(names.map(|name| {
+        let marks = Vec::from_iter(self.names_under(floors).map(|name| {
             let (time, hash) = (
                 sent_time(&self.rows[name.range().start]),
                 hasher.combine(Tag::Mark, [name.id.hash]),

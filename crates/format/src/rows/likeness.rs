@@ -71,7 +71,7 @@ impl Table {
     }
 
     /// The signatures, and the delivery from its letter on.
-    fn types(&self, row: usize) -> (&str, &str) {
+    pub(super) fn types(&self, row: usize) -> (&str, &str) {
         let types = self.text_at(Fixed::Types, row).unwrap_or_default();
         types.split_once(Delivery::SEPARATOR).unwrap_or((types, ""))
     }
@@ -82,11 +82,19 @@ impl Table {
             bytes.extend(value.map_or(u32::MAX, |it| it.len() as u32).to_le_bytes());
             bytes.extend(value.unwrap_or_default());
         }
+        let (signatures, delivery) = self.types(row);
+        let counts = likeness != Likeness::Content;
+        if let Some(seal) = self.row(row).seal() {
+            let is_name = matches!(likeness, Likeness::Name(key) if self.name(row, key).is_some());
+            // No text is that long, so no other row begins so.
+            bytes.extend((u32::MAX - 1).to_le_bytes());
+            bytes.extend(seal.record.to_le_bytes());
+            bytes.extend(if is_name { 0 } else { seal.content }.to_le_bytes());
+            return write(Some(if counts && !is_name { delivery } else { "" }), bytes);
+        }
         if let Some(sent) = self.as_sent(row) {
             return sent.table().write_row(0, likeness, bytes);
         }
-        let (signatures, delivery) = self.types(row);
-        let counts = likeness != Likeness::Content;
         if let Likeness::Name(uid_key) = likeness
             && let Some(name) = self.name(row, uid_key)
         {

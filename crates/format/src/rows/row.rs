@@ -17,6 +17,11 @@ impl Rows {
         let table = self.table();
         (0..table.len()).map(move |number| Row { table, number })
     }
+
+    /// The `number` must be below [`Self::len`].
+    pub fn row(&self, number: usize) -> Row<'_> {
+        self.table().row(number)
+    }
 }
 
 impl Table {

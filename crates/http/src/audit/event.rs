@@ -22,6 +22,7 @@ use crate::body::parse_json;
 pub const HUNG_UP: u16 = 499;
 /// The route whose bodies are JSON-RPC.
 pub const MCP_PATH: &str = "/mcp";
+pub const MASKING_PATH: &str = "/api/v1/masking";
 
 pub const QUERY: &str = "query";
 pub const CHANGE: &str = "change";
@@ -59,6 +60,8 @@ pub struct Event {
     range: [Option<String>; 2],
     is_of_spans: bool,
     is_dry_run: bool,
+    /// Of a change of the masking: how much it masks. Its keys and patterns may quote secrets.
+    masks: Option<String>,
 }
 
 impl Event {
@@ -76,6 +79,7 @@ impl Event {
             range: [None, None],
             is_of_spans: false,
             is_dry_run: false,
+            masks: None,
         }
     }
 
@@ -127,6 +131,16 @@ impl Event {
         });
         self.is_of_spans = members("signal").any(|it| it == "spans");
         self.is_dry_run = members("dry_run").any(|it| it == true);
+        let is_masking = (self.request.as_ref()).is_some_and(|it| it.2.as_str() == MASKING_PATH);
+        self.masks = (is_masking && self.action == CHANGE).then(|| {
+            let count = |name| members(name).find_map(Value::as_array).map_or(0, Vec::len);
+            let cards = members("cards").any(|it| it == true);
+            format!(
+                "cards={cards} keys={} patterns={}",
+                count("keys"),
+                count("patterns")
+            )
+        });
     }
 
     /// One that was made, or may have been.
@@ -182,6 +196,7 @@ impl Event {
                 self.client.map(|it| text(&it.to_string())),
             ),
             ("signal", self.is_of_spans.then(|| text("spans"))),
+            ("masks", self.masks.as_deref().map(text)),
             ("from", from),
             ("to", to),
             ("dry_run", self.is_dry_run.then_some(Otlp::BoolValue(true))),

@@ -38,7 +38,7 @@ use tokio::{
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
-pub use self::event::{HUNG_UP, MCP_PATH, TEXT_BYTES_MAX};
+pub use self::event::{HUNG_UP, MASKING_PATH, MCP_PATH, TEXT_BYTES_MAX};
 use self::{event::Event, queue::Queue};
 use crate::{
     access::{Principal, policy::Kind},

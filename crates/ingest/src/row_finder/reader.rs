@@ -209,7 +209,7 @@ impl Reader {
                         resource.or_insert_with(|| Some(fingerprinter.resource(&row.restore()?.0)));
                     let block = row
                         .delivery()
-                        .zip(*resource)
+                        .zip(row.seal().map(|it| it.resource).or(*resource))
                         .and_then(|it| BlockTimes::block_of(it.0, it.1));
                     blocks.push((
                         block.ok_or_else(|| StoreError::Damaged(file.clone()))?,

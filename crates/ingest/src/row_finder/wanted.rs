@@ -7,7 +7,7 @@ use std::{
 
 use itertools::Itertools;
 use stratum_catalog::RowRange;
-use stratum_dedup::{Depth, Fingerprint, Fingerprinter, Gap, Probe, Sought};
+use stratum_dedup::{Depth, Fingerprint, Fingerprinter, Gap, Probe, Sought, Unsealed};
 use stratum_format::{
     Footer, Restored, Row, Rows, RowsBuilder, Severities, Tombstone, TombstoneBlock,
     TombstoneFooter,
@@ -19,7 +19,7 @@ use stratum_model::{
 };
 
 use super::Subject;
-use crate::times::Times;
+use crate::{masking::Unmasked, times::Times};
 
 /// A hash of a service and a time. A late row has the key of some row in a full row group by chance
 /// once in 260,000 times, which costs a read.
@@ -41,10 +41,11 @@ pub(crate) fn fingerprint(
     row: Row,
     delivery: Option<Delivery>,
 ) -> Option<Fingerprint> {
-    Some(
-        fingerprint_with(fingerprinter, &row.restore()?, delivery)
-            .with_time_observed(row.is_time_observed()),
-    )
+    let fingerprint = match row.seal() {
+        Some(seal) => fingerprinter.sealed(seal.record, delivery),
+        None => fingerprint_with(fingerprinter, &row.restore()?, delivery),
+    };
+    Some(fingerprint.with_time_observed(row.is_time_observed()))
 }
 
 fn fingerprint_with(
@@ -81,9 +82,12 @@ pub(super) struct SoughtRows {
     /// As in [`Subject`].
     numbers: Option<(Arc<[u32]>, u32)>,
     key: Option<Delivery>,
+    unsealed: Option<Unsealed>,
+    unmasked: Option<Unmasked>,
     /// In order.
     pub probes: Vec<Probe>,
     /// The services that a node has named, since their resources did not in text. Each has the names that they had.
+    /// So has one that is masked.
     inferred: BTreeMap<String, BTreeSet<String>>,
 }
 
@@ -93,6 +97,8 @@ impl SoughtRows {
             parts: subject.parts.to_vec(),
             numbers: subject.numbers.clone(),
             key: subject.identity.delivery_of_key(),
+            unsealed: subject.identity.unsealed(),
+            unmasked: subject.unmasked.cloned(),
             probes: probes.to_vec(),
             inferred: BTreeMap::new(),
         };
@@ -117,7 +123,19 @@ impl SoughtRows {
                 (inferred.entry(row.service().to_owned()).or_default()).insert(former);
             }
         }
+        for (probe, row) in sought.iter() {
+            let sent = sought.unmasked(probe, row).service();
+            if sent != row.service() {
+                (inferred.entry(row.service().to_owned()).or_default()).insert(sent.to_owned());
+            }
+        }
         Self { inferred, ..sought }
+    }
+
+    /// The `row` of that `probe` with nothing masked, unless it is an upload's.
+    fn unmasked<'a>(&'a self, probe: Probe, row: Row<'a>) -> Row<'a> {
+        let unmasked = self.unmasked.as_ref().and_then(|it| it.row(probe.row));
+        unmasked.unwrap_or(row)
     }
 
     /// Under which a `row` may be stored. Formats 3 and 4 have no inferred services.
@@ -141,11 +159,13 @@ impl SoughtRows {
         keys: &[Key],
         purged_contents: &BTreeSet<u64>,
     ) -> Vec<Sought> {
-        let mut fingerprinter = Fingerprinter::new(tenant, signal);
+        let [mut fingerprinter, mut of_seals] =
+            [(); 2].map(|()| Fingerprinter::new(tenant, signal));
         let rows = self
             .among(keys)
             .filter(|it| it.0.depth != Depth::AnyTombstone);
         let sought = rows.filter_map(|(probe, row)| {
+            let (delivery, row) = (row.delivery(), self.unmasked(probe, row));
             let mut record = row.restore()?;
             if let Restored::Log(log) = &mut record.1 {
                 log.time = probe.time;
@@ -159,16 +179,20 @@ impl SoughtRows {
                 let former = former_content(row).filter(|it| purged_contents.contains(it));
                 former.unwrap_or_else(|| Tombstone::content_of(row))
             };
-            Some(Sought::new(
-                probe.row,
-                row.delivery(),
-                self.key,
-                content,
-                |delivery| {
-                    fingerprint_with(&mut fingerprinter, &record, delivery)
-                        .with_time_observed(is_time_observed)
-                },
-            ))
+            let fingerprint = |delivery| {
+                let fingerprint = match row.seal() {
+                    Some(seal) => fingerprinter.sealed(seal.record, delivery),
+                    None => fingerprint_with(&mut fingerprinter, &record, delivery),
+                };
+                fingerprint.with_time_observed(is_time_observed)
+            };
+            let (number, key) = (probe.row, self.key);
+            Some(match self.unsealed.map(|it| (it, &mut of_seals)) {
+                Some(seals) => {
+                    Sought::in_any_form(seals, number, delivery, key, content(), fingerprint)
+                }
+                None => Sought::new(number, delivery, key, content, fingerprint),
+            })
         });
         sought.collect()
     }
@@ -301,6 +325,7 @@ mod tests {
             identity: &Default::default(),
             findings: &mut Default::default(),
             parts: &[rows.finish()],
+            unmasked: None,
             numbers: None,
         };
         let (row, depth) = (0, Depth::AllRows);

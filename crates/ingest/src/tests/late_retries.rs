@@ -88,7 +88,9 @@ impl Forgetful {
             let clock = self.cluster.catalog.clock().unwrap();
             let mut intake = Intake::new(Signal::Logs, clock, identity, memory);
             decode(&mut intake)?;
-            return self.judge_by_rows(intake.finish(0)?).await;
+            return self
+                .judge_by_rows(intake.finish(&Tenant::default(), 0)?)
+                .await;
         }
         let ack = self.ingester.write(memory, envelope(), decode).await?;
         let told = ack.rejections().counts().map(|it| it.1).sum();
@@ -169,6 +171,7 @@ async fn select_without_ids(
         identity: &request.identity,
         findings: &mut Default::default(),
         parts: &request.parts,
+        unmasked: None,
         numbers: None,
     };
     let mut verdicts = vec![Ok(())];

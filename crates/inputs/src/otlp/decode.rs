@@ -132,6 +132,7 @@ fn decode(
         format!("no level or field was read from the text of the logs after the first {PARSED_LOGS_MAX}: send smaller requests")
     });
     let warnings = [first_mistake, warning, unparsed].into_iter().flatten();
+    let warnings = warnings.map(|it| intake.masked(it));
     Ok(warnings.reduce(|first, second| first + "; " + &second))
 }
 

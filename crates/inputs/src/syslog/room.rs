@@ -3,6 +3,9 @@
 //! A connection has a *place*, which stands for the memory of one write, only while it reads and stores. While it
 //! waits for the rest of a message, it holds just that *remainder*: in memory, or on the disk once the remainders
 //! have taken their share of that. So however many senders are idle or stalled, they hold up nobody.
+//!
+//! Half a message cannot be masked, and no purge reaches the disk. So it is encrypted there, under a key that only its
+//! connection has.
 
 use std::{fs::File, io, os::unix::fs::FileExt, path::Path, sync::Arc};
 
@@ -47,6 +50,8 @@ struct Spill {
 pub struct Slot {
     spill: Arc<Spill>,
     offset: u64,
+    /// It is used once.
+    key: [u8; 32],
 }
 
 impl Room {
@@ -82,7 +87,7 @@ impl Room {
         let length = buffer.len();
         assert!(length <= LINE_BYTES_MAX, "a longer one has a frame");
         // It has no room to spare.
-        let copy = BytesMut::from(&buffer[..]);
+        let mut copy = BytesMut::from(&buffer[..]);
         let charged = length.saturating_sub(FREE_REMAINDER_BYTES) as u32;
         if let Ok(_bytes) = self.remainder_bytes.try_acquire_many(charged) {
             *buffer = copy;
@@ -91,6 +96,7 @@ impl Room {
         let Some(slot) = self.spill.clone().map(Slot::free_in) else {
             return place;
         };
+        slot.apply_key(&mut copy);
         let put = move || (slot.spill.file.write_all_at(&copy, slot.offset)).map(|()| slot);
         let Ok(Ok(slot)) = spawn_blocking(put).await else {
             return place;
@@ -115,14 +121,23 @@ impl Slot {
                 (*count - 1) * LINE_BYTES_MAX as u64
             })
         };
-        Self { spill, offset }
+        let key = rand::random();
+        Self { spill, offset, key }
+    }
+
+    /// Encrypts or decrypts, with BLAKE3's keyed output for the key stream.
+    fn apply_key(&self, bytes: &mut [u8]) {
+        let mut stream = vec![0; bytes.len()];
+        blake3::Hasher::new_keyed(&self.key)
+            .finalize_xof()
+            .fill(&mut stream);
+        std::iter::zip(bytes, stream).for_each(|(byte, key)| *byte ^= key);
     }
 
     fn take(self, length: usize) -> io::Result<BytesMut> {
         let (file, mut bytes) = (&self.spill.file, BytesMut::zeroed(length));
         file.read_exact_at(&mut bytes, self.offset)?;
-        // No purge would reach it here.
-        file.write_all_at(&vec![0; length], self.offset).ok();
+        self.apply_key(&mut bytes);
         Ok(bytes)
     }
 }

@@ -1,6 +1,6 @@
 //! Writes that a stopping node could not store, as when the last leader has gone before it.
 //!
-//! 1. The node puts each into the bucket, which needs no leader, as `cluster/syslog/<its idempotency key>`.
+//! 1. The node masks each, and puts it into the bucket, which needs no leader, as `cluster/syslog/<its idempotency key>`.
 //! 2. Any node that takes syslog stores it under that key, and then deletes it. So do other ingesters while a
 //!    purge waits, since none is erased before the folder is empty.
 //!
@@ -87,7 +87,7 @@ impl Syslog {
         let needs_key = self.identify().await.is_err();
         let author = self.last_author.lock().clone();
         let author = author.expect("the key was good before the port was opened");
-        let bytes = Bytes::from(encode(&author, needs_key, frames));
+        let bytes = Bytes::from(encode(&author, needs_key, &self.masked(&author, frames)));
         let in_bucket = async {
             while self.put(key, bytes.clone()).await.is_none() {
                 sleep(RETRY_PAUSE).await;
@@ -110,6 +110,27 @@ impl Syslog {
             () = in_bucket => {}
             Some(()) = in_spool => {}
         }
+    }
+
+    /// Their names do not depend on their texts, so a try that was committed is still known.
+    fn masked(&self, (tenant, _): &Author, frames: &[Frame]) -> Vec<Frame> {
+        let mut frames = frames.to_vec();
+        let ingester = self.node.ingester().ok();
+        if let Some(masker) = ingester.and_then(|it| it.last_masker(tenant).ok()?) {
+            let mut scanner = masker.scanner();
+            for Frame {
+                text,
+                start_of_message,
+                ..
+            } in &mut frames
+            {
+                *text = scanner.bytes(text).map_or(text.clone(), Bytes::from);
+                if let Some(start) = start_of_message {
+                    *start = scanner.bytes(start).map_or(start.clone(), Arc::from);
+                }
+            }
+        }
+        frames
     }
 
     /// Moves its writes into the bucket. Returns whether none is left.

@@ -12,6 +12,8 @@
 //! 6. A recovery changes no count.
 //! 7. Once ids are lost, a stored block in any order doubles none of its logs that have a time: if it is known in any
 //!    order by ids, or if all those logs are stored and have an identity by themselves.
+//! 8. Masking changes no row and no reply, whenever it begins and however it changes. From then on no id, delivery or link
+//!    is stored that a store without it has.
 //!
 //! `STRATUM_DEDUP_SEEDS` sets the number of histories.
 
@@ -460,17 +462,74 @@ impl History {
     }
 }
 
+/// Plays a history twice, and changes the masking between the steps of one.
+fn play_with_masking(seed: u64) {
+    let (mut plain, mut masked, mut choices) =
+        (History::new(seed), History::new(seed), Choices(!seed));
+    let (mut changes, mut before_masking) = (Vec::new(), None);
+    for _ in 0..STEPS {
+        if masked.stores[0].has_links && choices.chance(25) {
+            let masking = choices.of(&[0, u64::MAX, choices.0, choices.0]);
+            changes.push((masked.story.len(), masking));
+            before_masking.get_or_insert_with(|| masked.stores[0].clone());
+            (masked.stores.iter_mut()).for_each(|it| it.masking = Some(masking));
+        }
+        plain.step();
+        masked.step();
+        let invariant = format!(
+            "8. masking changes nothing: {changes:?}\n{}\nand masked:",
+            plain.story.join("\n")
+        );
+        // Once ids are lost, a piece that equals the rows of several blocks is compared with the one of the highest hash.
+        // So chance decides whether its reply counts it.
+        let told = |it: &History| {
+            let lines = it.story.iter().map(|it| match it.starts_with("  store 2") {
+                true => it
+                    .trim_end_matches(|it: char| it.is_ascii_digit() || it == '!')
+                    .to_owned(),
+                false => it.clone(),
+            });
+            lines.collect_vec()
+        };
+        masked.hold(told(&masked) == told(&plain), &invariant);
+    }
+    let Some(before) = before_masking else { return };
+    let [plain_store, store] = [&plain, &masked].map(|it| &it.stores[0]);
+    let ids = |it: &Store| it.lasting.merged(&it.short_lived);
+    let (old_ids, plain_ids) = (ids(&before), ids(plain_store));
+    let are_ids_sealed = (ids(store).iter())
+        .all(|(kind, id)| old_ids[kind].contains(id) || !plain_ids[kind].contains(id));
+    let mut rows = std::iter::zip(&store.rows, &plain_store.rows).skip(before.rows.len());
+    let are_rows_sealed = rows.all(|(row, plain)| {
+        // Without an id, a request has a random one.
+        let is_random = matches!(row.delivery, Some(Delivery::Request(it)) if it.wrapping_sub(START as u32) < 1 << 16);
+        let halves = |it: &Row| [0, 32].map(|shift| it.fingerprint.link.map_or(0, |it| (it >> shift) as u32));
+        (row.delivery.is_none() || is_random || row.delivery != plain.delivery)
+            && std::iter::zip(halves(row), halves(plain)).all(|it| it.0 == 0 || it.0 != it.1)
+            && (row.name.is_none() || row.name != plain.name)
+    });
+    masked.hold(are_ids_sealed && are_rows_sealed, "8. every hash is sealed");
+}
+
 #[test]
 fn no_history_breaks_an_invariant() {
+    for_each_seed(|seed| {
+        let mut history = History::new(seed);
+        (0..STEPS).for_each(|_| history.step());
+    });
+}
+
+#[test]
+fn nor_does_one_with_masking() {
+    for_each_seed(play_with_masking);
+}
+
+fn for_each_seed(play: fn(u64)) {
     let seeds = std::env::var("STRATUM_DEDUP_SEEDS").map_or(SEEDS, |it| it.parse().unwrap());
     std::thread::scope(|scope| {
         for thread in 0..THREADS {
             let seeds = (0..seeds).skip(thread).step_by(THREADS);
-            scope.spawn(move || {
-                for mut history in seeds.map(History::new) {
-                    (0..STEPS).for_each(|_| history.step());
-                }
-            });
+            scope.spawn(move || seeds.for_each(play));
         }
     });
 }

@@ -55,6 +55,11 @@ async fn it_tells_administrators_who_asked_and_changed_what_and_keeps_no_value()
                 .json(&json!({ "retention": "7d" })),
             200,
         ),
+        (
+            root.put("/api/v1/masking")
+                .json(&json!({ "patterns": [CARD] })),
+            200,
+        ),
     ] {
         assert_eq!(status(request).await, expected);
     }
@@ -76,11 +81,11 @@ async fn it_tells_administrators_who_asked_and_changed_what_and_keeps_no_value()
     };
     // The driver makes some calls without a statement, too.
     let events = async || {
-        read("SELECT attributes['status_code'] || ' ' || body FROM logs WHERE body NOT LIKE '%{method} ?' ORDER BY time LIMIT 8")
+        read("SELECT attributes['status_code'] || ' ' || body FROM logs WHERE body NOT LIKE '%{method} ?' ORDER BY time LIMIT 9")
             .await
     };
     assert_eq!(
-        eventually("they are stored", events, |it| it[7].is_array()).await,
+        eventually("they are stored", events, |it| it[8].is_array()).await,
         json!([
             ["200 key:ann POST /api/v1/search service:pay ? ?:?"],
             ["400 key:ann POST /api/v1/search"],
@@ -89,10 +94,12 @@ async fn it_tells_administrators_who_asked_and_changed_what_and_keeps_no_value()
             ["403 key:ann GET /metrics"],
             ["403 key:ann POST /api/v1/sql"],
             ["200 key:root PUT /api/v1/retention 7d"],
+            ["200 key:root PUT /api/v1/masking"],
             ["200 key:ann POST /arrow.flight.protocol.FlightService/{method} ? SELECT ?"],
         ])
     );
-    assert!(!read("SELECT * FROM logs").await.to_string().contains(CARD));
+    let all = read("SELECT * FROM logs").await.to_string();
+    assert!(!all.contains(CARD) && all.contains("cards=false keys=0 patterns=1"));
 }
 
 /// Nodes that keep a trail, with the keys of `ann`, `bob` and `root`.

@@ -80,6 +80,8 @@ async fn every_route_needs_a_key_with_its_scope() {
         (Method::GET, "/api/services", &[&read]),
         (Method::GET, "/api/v1/status", &[&read, &admin]),
         (Method::PUT, "/api/v1/retention", &[&admin]),
+        (Method::GET, "/api/v1/masking", &[&admin]),
+        (Method::PUT, "/api/v1/masking", &[&admin]),
         (Method::GET, "/api/v1/saved/searches", &[&read, &edit]),
         (Method::PUT, "/api/v1/saved/alerts/a", &[&edit]),
         (Method::DELETE, "/api/v1/saved/dashboards/a", &[&edit]),

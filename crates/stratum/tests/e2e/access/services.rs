@@ -111,9 +111,11 @@ fn duty(method: &str, path: &str) -> Duty {
         ("put", "retention") | ("get", "/metrics") | ("post", "audit/fingerprints") => {
             Duty::Refuses
         }
-        (_, "purges" | "purges/sweep" | "purges/{id}" | "retention/preview" | "usage/metrics") => {
-            Duty::Refuses
-        }
+        (
+            _,
+            "masking" | "purges" | "purges/sweep" | "purges/{id}" | "retention/preview"
+            | "usage/metrics",
+        ) => Duty::Refuses,
         _ => panic!("what does {method} {path} owe someone who is limited to some services?"),
     }
 }

@@ -1,7 +1,8 @@
-//! Purges, retention rules and usage, through the API and the commands.
+//! Masking, purges, retention rules and usage, through the API and the commands.
 
 mod bulk;
 mod erasure;
+mod masking;
 mod model;
 mod purges;
 mod rules;

@@ -1,0 +1,225 @@
+//! Masks each record between its decoding and its row. Every input passes through here (`intake`).
+//!
+//! A record gets its ids first, from what was sent. If anything of it is then masked:
+//!
+//! 1. Its row has the masked record, and an attribute that says so.
+//! 2. The row that it would have had stays in memory with its request, since a retry is compared with stored rows and
+//!    tombstones by what was sent (`row_finder`).
+//! 3. The stored row gets a *seal* of that one, which stands for it in later comparisons (`stratum_dedup::Sealer`).
+
+use std::{collections::HashMap, sync::Arc};
+
+use parking_lot::Mutex;
+use stratum_catalog::TenantRules;
+use stratum_dedup::{Fingerprinter, Sealer, StoredRowIds};
+use stratum_format::{Additions, Row, Rows, RowsBuilder, Seal, Tombstone};
+use stratum_mask::{Kinds, MARK_KEY, Masker, Scanner};
+use stratum_model::{Log, Masking, Origin, Signal, Span, Tenant, Value};
+
+use crate::{WriteError, row_finder::fingerprint};
+
+/// The last masking that each tenant has had, compiled.
+#[derive(Default)]
+pub(crate) struct Maskers(Mutex<HashMap<Tenant, (Masking, Arc<Masker>)>>);
+
+impl Maskers {
+    /// `None` if nothing is masked. It may block for some milliseconds after a change.
+    pub fn of(
+        &self,
+        tenant: &Tenant,
+        rules: &TenantRules,
+    ) -> Result<Option<Arc<Masker>>, WriteError> {
+        if rules.masking.is_off() {
+            return Ok(None);
+        }
+        if let Some((_, masker)) = self.0.lock().get(tenant).filter(|it| it.0 == rules.masking) {
+            return Ok(Some(masker.clone()));
+        }
+        let masker = Arc::new(Masker::new(&rules.masking).map_err(WriteError::unavailable)?);
+        (self.0.lock()).insert(tenant.clone(), (rules.masking.clone(), masker.clone()));
+        Ok(Some(masker))
+    }
+}
+
+/// A record that is about to become a row.
+#[derive(Clone, Copy)]
+pub(crate) enum Record<'r, 'a> {
+    /// And whether its time is its observed time.
+    Log(&'r Log<'a>, &'r Additions<'a>, bool),
+    Span(&'r Span<'a>),
+}
+
+impl Record<'_, '_> {
+    pub fn push_to(self, builder: &mut RowsBuilder) {
+        match self {
+            Self::Log(log, additions, is_observed) => {
+                builder.push_parsed_log(log, additions, is_observed)
+            }
+            Self::Span(span) => builder.push_span(span),
+        }
+    }
+}
+
+/// The masking of one request.
+pub(crate) struct Mask {
+    masker: Arc<Masker>,
+    scanner: Scanner,
+    /// What is masked of the current origin.
+    of_origin: Kinds,
+    unmasked: RowsBuilder,
+    unmasked_has_origin: bool,
+    /// Of the request's rows.
+    count: u32,
+    /// Those of them that are masked.
+    numbers: Vec<u32>,
+}
+
+/// The rows that a request's masked ones would have been. They are never stored.
+#[derive(Clone)]
+pub(crate) struct Unmasked {
+    rows: Rows,
+    /// Of each among the request's rows, in order.
+    numbers: Arc<[u32]>,
+}
+
+impl Mask {
+    pub fn new(masker: Arc<Masker>, signal: Signal) -> Self {
+        Self {
+            scanner: masker.scanner(),
+            masker,
+            of_origin: Kinds::default(),
+            unmasked: RowsBuilder::new(signal),
+            unmasked_has_origin: false,
+            count: 0,
+            numbers: Vec::new(),
+        }
+    }
+
+    pub fn masker(&self) -> &Arc<Masker> {
+        &self.masker
+    }
+
+    /// For the records that are pushed next. Returns it masked, unless that changes nothing.
+    pub fn set_origin<'a>(&mut self, origin: &Origin<'a>) -> Option<Origin<'a>> {
+        let masked = self.scanner.origin(origin);
+        (self.of_origin, self.unmasked_has_origin) = (self.scanner.take_kinds(), false);
+        masked
+    }
+
+    /// Gives the `builder` the row of a `record` from the current `origin`. Returns the length of its body, if it has masked a log.
+    pub fn push(
+        &mut self,
+        builder: &mut RowsBuilder,
+        origin: &Origin,
+        record: Record,
+    ) -> Option<usize> {
+        let number = self.count;
+        self.count += 1;
+        let is_origin_masked = self.of_origin != Kinds::default();
+        let mark = |this: &mut Self| {
+            let kinds = this.scanner.take_kinds() | this.of_origin;
+            (MARK_KEY.into(), Value::Text(kinds.names().into()))
+        };
+        let mut body_bytes = None;
+        match record {
+            Record::Log(log, additions, is_observed) => {
+                let masked = self.scanner.log(log, &additions.attributes);
+                let copy = || is_origin_masked.then(|| (log.clone(), additions.attributes.clone()));
+                let Some((mut log, attributes)) = masked.or_else(copy) else {
+                    record.push_to(builder);
+                    return None;
+                };
+                log.attributes.push(mark(self));
+                let additions = Additions {
+                    attributes,
+                    ..*additions
+                };
+                builder.push_parsed_log(&log, &additions, is_observed);
+                if let Value::Text(body) = &log.body {
+                    body_bytes = Some(body.len());
+                }
+            }
+            Record::Span(span) => {
+                let masked = self.scanner.span(span);
+                let Some(mut span) = masked.or_else(|| is_origin_masked.then(|| span.clone()))
+                else {
+                    record.push_to(builder);
+                    return None;
+                };
+                span.attributes.push(mark(self));
+                builder.push_span(&span);
+            }
+        }
+        if !std::mem::replace(&mut self.unmasked_has_origin, true) {
+            self.unmasked.set_origin(origin);
+        }
+        record.push_to(&mut self.unmasked);
+        self.numbers.push(number);
+        body_bytes
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.unmasked.memory_bytes() + size_of_val(&self.numbers[..])
+    }
+
+    /// `None` if it has masked nothing.
+    pub fn finish(self) -> Option<Unmasked> {
+        (!self.numbers.is_empty()).then(|| Unmasked {
+            rows: self.unmasked.finish(),
+            numbers: self.numbers.into(),
+        })
+    }
+}
+
+impl Unmasked {
+    /// That of the request's row with this `number`, if that is masked.
+    pub fn row(&self, number: u32) -> Option<Row<'_>> {
+        Some(self.rows.row(self.numbers.binary_search(&number).ok()?))
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.rows.memory_bytes() + size_of_val(&*self.numbers)
+    }
+
+    /// Gives the masked rows among the request's `parts` their seals.
+    pub fn seal(
+        &self,
+        parts: Vec<Rows>,
+        sealer: Sealer,
+        mut fingerprinter: Fingerprinter,
+    ) -> Vec<Rows> {
+        let mut resources = HashMap::new();
+        let mut seals = (0..).map(|number| {
+            let row = self.row(number)?;
+            let record = fingerprint(&mut fingerprinter, row, None).expect("it was just built");
+            let resource = resources.entry(row.resource_identity()).or_insert_with(|| {
+                fingerprinter.resource(&row.restore().expect("it was just built").0)
+            });
+            Some(Seal {
+                resource: sealer.resource(*resource),
+                record: sealer.record(record),
+                content: sealer.content(Tombstone::content_of(row)),
+            })
+        });
+        Vec::from_iter(parts.into_iter().map(|it| it.sealed(&mut seals)))
+    }
+}
+
+/// The `name` of a line or a document is a hash of its text, and of the lines before it. Its `row` may have that for a uid.
+pub(crate) fn seal_uid(row: &mut Log, name: &str, sealer: Sealer) {
+    for (key, value) in &mut row.attributes {
+        if key == StoredRowIds::UID_KEY && *value == Value::from(name) {
+            *value = Value::Text(sealer.name(name).into());
+        }
+    }
+}
+
+/// For a reply or a node's log. What it quotes may be the value of a key that it does not name, so that is left out.
+pub(crate) fn mask_message(masker: &Arc<Masker>, message: &str) -> String {
+    let (first, last) = (message.find(['"', '`']), message.rfind(['"', '`']));
+    let unquoted = match first.zip(last).filter(|it| it.0 < it.1) {
+        Some((first, last)) => [&message[..=first], "***", &message[last..]].concat(),
+        None => message.to_owned(),
+    };
+    masker.scanner().text(&unquoted).unwrap_or(unquoted)
+}

@@ -1,0 +1,209 @@
+//! Finds the values of listed keys: among attributes by their names, and in a text as JSON, logfmt, a URL or XML has them.
+
+use std::ops::Range;
+
+use regex_syntax::hir::Hir;
+
+use crate::{
+    InvalidMasking,
+    marks::{Mark, Marks},
+};
+
+const BYTES_MAX: usize = 128;
+/// Between a key and its value, so that looking for one takes bounded time.
+const GAP_BYTES_MAX: usize = 64;
+
+/// A listed key, in small letters. It names a field in any case, and also at the end of a longer name, as `cvv` does `cardCvv`.
+pub struct Key(String);
+
+impl Key {
+    pub fn new(name: &str) -> Result<Self, InvalidMasking> {
+        let has_blank = name.split('.').any(|it| it.trim().is_empty()) || name.trim() != name;
+        match has_blank || name.len() > BYTES_MAX {
+            true => Err(InvalidMasking(format!(
+                "a key has 1 to {BYTES_MAX} bytes, and neither begins nor ends with a space or a dot"
+            ))),
+            false => Ok(Self(name.to_ascii_lowercase())),
+        }
+    }
+
+    /// The keys of the objects around it, and its own: `card` and `number`, of `card.number`.
+    fn parts(&self) -> (impl Iterator<Item = &str>, &str) {
+        let mut parts = self.0.split('.');
+        let last = parts.next_back().unwrap_or_default();
+        (parts, last)
+    }
+
+    /// Of a pattern that matches wherever it may occur.
+    pub fn tree(&self) -> Hir {
+        let pattern = format!("(?i-u){}", regex_syntax::escape(self.parts().1));
+        regex_syntax::parse(&pattern).expect("it is escaped")
+    }
+
+    /// Whether it names the field of this `path`, or an object that the field is in. `cvv_2` is a parser's second `cvv`.
+    pub fn names(&self, path: &str) -> bool {
+        let lower = path.to_ascii_lowercase();
+        lower.match_indices(&self.0).any(|(at, _)| {
+            let rest = lower[at + self.0.len()..]
+                .split('.')
+                .next()
+                .unwrap_or_default();
+            let is_repeat = |number: &str| number.parse::<u32>().is_ok();
+            begins_word(path.as_bytes(), at)
+                && (rest.is_empty() || rest.strip_prefix('_').is_some_and(is_repeat))
+        })
+    }
+
+    pub fn is(&self, name: &str) -> bool {
+        self.0 == name
+    }
+}
+
+/// Marks the value of each of the `keys`. One with dots counts by its last part, after all its others have occurred.
+pub fn mark(keys: &[Key], text: &[u8], marks: &mut Marks) {
+    if keys.is_empty() {
+        return;
+    }
+    let lower = text.to_ascii_lowercase();
+    let find = |name: &str, from: usize| {
+        Some(from + memchr::memmem::find(&lower[from..], name.as_bytes())?)
+    };
+    for key in keys {
+        let (mut outer, name) = key.parts();
+        let mut from = outer.try_fold(0, |from, it| Some(find(it, from)? + it.len()));
+        while let Some(at) = from.and_then(|from| find(name, from)) {
+            let name = at..at + name.len();
+            let value = begins_word(text, at)
+                .then(|| value_of(&lower, &name))
+                .flatten();
+            from = Some(value.as_ref().map_or(name.end, |it| it.end));
+            value.into_iter().for_each(|it| marks.add(it, Mark::Secret));
+        }
+    }
+}
+
+fn begins_word(text: &[u8], at: usize) -> bool {
+    match &text[..at] {
+        [.., b'\\', _] | [.., b'%', _, _] | [.., b'0'..=b'9', b'm'] => true,
+        [.., last] if last.is_ascii_alphanumeric() => text[at].is_ascii_uppercase(),
+        _ => true,
+    }
+}
+
+/// That of the key with this `name`, if one follows it. The `text` is in small letters.
+fn value_of(text: &[u8], name: &Range<usize>) -> Option<Range<usize>> {
+    let at = skip(
+        text,
+        name.end,
+        &["\\", "\"", "'", "]", "%22", "&quot;", " ", "\t"],
+    );
+    let signs = ["=>", "=", ":", "%3d", "%3a", ">"];
+    let sign = (signs.into_iter()).find(|it| text[at..].starts_with(it.as_bytes()))?;
+    let start = skip(text, at + sign.len(), &[" ", "\t"]);
+    let rest = &text[start..];
+    let escapes = rest
+        .iter()
+        .take(GAP_BYTES_MAX)
+        .take_while(|it| **it == b'\\')
+        .count();
+    let value = match (&rest[escapes..], sign) {
+        (_, ">") if at == name.end && opens_element(&text[..name.start]) => {
+            0..rest.iter().take_while(|it| **it != b'<').count()
+        }
+        (_, ">") => return None,
+        ([quote @ (b'"' | b'\''), inside @ ..], _) => {
+            escapes + 1..escapes + 1 + quoted_bytes(inside, *quote, escapes)
+        }
+        ([b'{' | b'[', ..], _) => 0..bracketed_bytes(rest),
+        // As in `cvv= user=ann`, which has no value.
+        (_, "=") if text[start - 1] == b' ' && at == name.end && begins_pair(rest) => return None,
+        _ => {
+            let scheme = ["bearer ", "basic "]
+                .into_iter()
+                .find(|it| rest.starts_with(it.as_bytes()));
+            let scheme = scheme.map_or(0, str::len);
+            0..scheme + bare_bytes(&rest[scheme..])
+        }
+    };
+    Some(start + value.start..start + value.end)
+}
+
+/// Passes over any of the `fillers`, and over the colours of a terminal.
+fn skip(text: &[u8], start: usize, fillers: &[&str]) -> usize {
+    let mut at = start;
+    while at < start + GAP_BYTES_MAX {
+        let rest = &text[at..];
+        let colour = (rest.strip_prefix(b"\x1b["))
+            .and_then(|it| it.iter().take(GAP_BYTES_MAX).position(|it| *it == b'm'));
+        let filler = fillers.iter().find(|it| rest.starts_with(it.as_bytes()));
+        match colour.map(|it| it + 3).or(filler.map(|it| it.len())) {
+            Some(length) => at += length,
+            None => break,
+        }
+    }
+    at
+}
+
+/// Whether the text `before` a name ends within a tag such as `<cvv>` or `<pay:cardCvv>`.
+fn opens_element(before: &[u8]) -> bool {
+    let mut before = before.iter().rev().take(BYTES_MAX);
+    before.find(|it| !(it.is_ascii_alphanumeric() || b":_-.".contains(it))) == Some(&b'<')
+}
+
+/// Up to the `quote` that has as many `escapes` as the opening one, as in JSON within JSON. Without one it is all.
+fn quoted_bytes(text: &[u8], quote: u8, escapes: usize) -> usize {
+    let mut backslashes = 0;
+    for (at, &byte) in text.iter().enumerate() {
+        if byte == quote && backslashes % (2 * escapes + 2) == escapes {
+            return at - escapes;
+        }
+        backslashes = if byte == b'\\' { backslashes + 1 } else { 0 };
+    }
+    text.len()
+}
+
+/// Of the object or list with which the `text` begins.
+fn bracketed_bytes(text: &[u8]) -> usize {
+    let (mut depth, mut at, mut escapes) = (0, 0, 0);
+    while let Some(&byte) = text.get(at) {
+        at += 1;
+        match byte {
+            b'{' | b'[' => depth += 1,
+            b'}' | b']' if depth == 1 => return at,
+            b'}' | b']' => depth -= 1,
+            b'"' => at += quoted_bytes(&text[at..], b'"', escapes) + escapes + 1,
+            _ => {}
+        }
+        escapes = if byte == b'\\' { escapes + 1 } else { 0 };
+    }
+    text.len()
+}
+
+/// A secret may have a comma or a bracket, so those end it only before a space, a quote, the end or another pair.
+fn bare_bytes(text: &[u8]) -> usize {
+    let is_end = |rest: &[u8]| match rest {
+        [] | [b'"', ..] | [b'\\', b'"', ..] => true,
+        [first, ..] => first.is_ascii_whitespace() || *first == 0x1b,
+    };
+    let is_mark = |it: &u8| b",;&)]}'".contains(it);
+    let ends_at = |at: &usize| {
+        let rest = &text[*at..];
+        is_end(rest) || is_mark(&rest[0]) && begins_pair(&rest[1..])
+    };
+    let end = (0..=text.len()).find(ends_at).unwrap_or(text.len());
+    end - text[..end]
+        .iter()
+        .rev()
+        .take_while(|it| is_mark(it))
+        .count()
+}
+
+fn begins_pair(text: &[u8]) -> bool {
+    let is_of_name = |it: &&u8| it.is_ascii_alphanumeric() || b"_-.".contains(it);
+    let length = text
+        .iter()
+        .take(GAP_BYTES_MAX)
+        .take_while(is_of_name)
+        .count();
+    length > 0 && matches!(&text[length..], [b'=', next, ..] if !b"= \"".contains(next))
+}

@@ -1,0 +1,320 @@
+use stratum_model::{Event, Link, Log, Origin, Span, SpanId, TraceId, Value};
+
+use super::*;
+
+const CARD: &str = "4111111111111111";
+
+fn masking(keys: &[&str], patterns: &[&str]) -> Masking {
+    let owned = |all: &[&str]| all.iter().map(|it| it.to_string()).collect();
+    Masking {
+        cards: true,
+        keys: owned(keys),
+        patterns: owned(patterns),
+    }
+}
+
+fn scanner(keys: &[&str], patterns: &[&str]) -> Scanner {
+    Masker::check(&masking(keys, patterns)).unwrap();
+    Arc::new(Masker::new(&masking(keys, patterns)).unwrap()).scanner()
+}
+
+/// Each case is a text, and after ` -> ` what it becomes, unless it stays.
+#[track_caller]
+fn check(mut scanner: Scanner, cases: &[&str]) {
+    for case in cases {
+        let (text, masked) = case.split_once(" -> ").unzip();
+        assert_eq!(
+            scanner.text(text.unwrap_or(case)).as_deref(),
+            masked,
+            "{case}"
+        );
+        assert_eq!(
+            masked.and_then(|it| scanner.text(it)),
+            None,
+            "{case}, again"
+        );
+    }
+}
+
+#[test]
+fn cards_keep_their_last_four_digits() {
+    check(
+        scanner(&[], &[]),
+        &[
+            "paid 4111111111111111. -> paid ************1111.",
+            "4222222222222 -> *********2222",
+            "30569309025904 -> **********5904",
+            "6205500000000000004 -> ***************0004",
+            "3782 822463 10005 -> **** ****** *0005",
+            "5555-5555 5555.4444 123 -> ****-**** ****.4444 123",
+            "3001 4111 1111 1111 1111 -> 3001 **** **** **** 1111",
+            "4111\u{a0}1111%201111+1111 -> ****\u{a0}****%20****+1111",
+            "41111111 11111111 -> ******** ****1111",
+            "card4111111111111111x -> card************1111x",
+            "pan%3D30569309025904 -> pan%3D**********5904",
+            "%224111111111111111%22 -> %22************1111%22",
+            r"\u00224111111111111111 -> \u0022************1111",
+            "%B4111111111111111^DOE/JOHN^2512101? -> %B************1111^***?",
+            "B378282246310005^DOE/J^2512101 -> B***********0005^***",
+            ";4111111111111111=25121010000? -> ;************1111=***?",
+            "4111111111111111D25121010000000F -> ************1111D***",
+            "2027.4111111111111111 -> 2027.************1111",
+            r#"{"a": 4111111111111111,"b":"{\"c\":4111111111111111}"} -> {"a": "************1111","b":"{\"c\":\"************1111\"}"}"#,
+        ],
+    );
+}
+
+#[test]
+fn other_numbers_stay() {
+    check(
+        scanner(&[], &[]),
+        &[
+            "4111111111111112",
+            "order_id=2027011003481234",
+            "1799583730000000008",
+            "41111111111111111111",
+            "trace_id=ab4111111111111111cdef0123456789",
+            "00-ab4111111111111111cdef0123456789-378282246310005a-01",
+            "0000aaaa-4111-1111-1111-1111aaaaaaaa",
+            "took 0.4111111111111111 s, or 1.4111111111111111",
+            "4111,1111,1111,1111",
+            "41 11 11 11 11 11 11 11",
+        ],
+    );
+}
+
+#[test]
+fn of_ten_numbers_that_differ_in_their_last_digit_one_is_a_card() {
+    let mut random = 1_u64;
+    for length in (13..=19).cycle().take(3000) {
+        random = random
+            .wrapping_mul(6_364_136_223_846_793_005)
+            .wrapping_add(1);
+        let start = format!("4{:019}", random >> 1)[..length - 1].to_owned();
+        // Luhn's formula, as ISO 7812 has it: the digits of each second digit's double are added.
+        let doubled = (start.bytes().rev().zip([2, 1].into_iter().cycle()))
+            .map(|it| ((it.0 - b'0') * it.1).to_string());
+        let sum: usize = doubled
+            .collect::<String>()
+            .bytes()
+            .map(|it| usize::from(it - b'0'))
+            .sum();
+        let before = " ".repeat((random >> 60) as usize);
+        let found = (0..10).filter(|last| first_card(&format!("{before}{start}{last}")).is_some());
+        assert_eq!(Vec::from_iter(found), [(10 - sum % 10) % 10], "{start}");
+    }
+}
+
+#[test]
+fn the_value_of_a_key_is_masked_in_any_notation() {
+    check(
+        scanner(&["cvv", "Password", "card.number", "authorization"], &[]),
+        &[
+            "cvv=123 exp=12/29 -> cvv=*** exp=12/29",
+            "Card(CVV: 1234, id=7) -> Card(CVV: ***, id=7)",
+            "/pay?cardCvv=123&id=7 -> /pay?cardCvv=***&id=7",
+            "db_password=a,b;c) and -> db_password=***) and",
+            r#"password="a \"b\" c" d -> password="***" d"#,
+            r#"{"cvv":123,"id":7} -> {"cvv":"***","id":7}"#,
+            r#"{"password": {"a":["}"]},"id":7} -> {"password": "***","id":7}"#,
+            r#"{"m":"{\"password\":\"a\\\"b\",\"id\":7}"} -> {"m":"{\"password\":\"***\",\"id\":7}"}"#,
+            "{'cvv' => '123'} -> {'cvv' => '***'}",
+            "<p:cvv>123</p:cvv> ok -> <p:cvv>***</p:cvv> ok",
+            "\x1b[3mcvv\x1b[0m\x1b[2m=\x1b[0m123 -> \x1b[3mcvv\x1b[0m\x1b[2m=\x1b[0m***",
+            "Authorization: Bearer eyJ.x ok -> Authorization: *** ok",
+            r#"{"number":1,"card":{"number":"é"}} -> {"number":1,"card":{"number":"**"}}"#,
+            r#"password="cut short -> password="***"#,
+            "cvv= user=ann",
+            "the cvv is wrong, and nocvv=1 cvv_checked=true",
+        ],
+    );
+}
+
+#[test]
+fn the_matches_of_a_pattern_are_masked() {
+    check(
+        scanner(
+            &[],
+            &[r"[\w.+-]{1,64}@[\w.-]{1,255}", r"\b\d{3}-\d{2}-\d{4}\b"],
+        ),
+        &[
+            "to zoë@example.com, é 078-05-1120 -> to ***, é ***",
+            "4111111111111111@example.com -> ***",
+            "1078-05-1120",
+        ],
+    );
+}
+
+#[test]
+fn a_bad_or_ruinous_setting_is_refused() {
+    let long = "a".repeat(600);
+    for (pattern, reason) in [
+        ("(", "unclosed group"),
+        (r"(a)\1", "backreferences"),
+        ("a*", "empty text"),
+        (r"\b", "empty text"),
+        (&long, "512 bytes"),
+        ("(a{1000}){1000}", "repeats too much"),
+        ("[ab]*a[ab]{20}c", "keep track"),
+        ("a(.*b)?", "far past"),
+        (".*[^A-Z]|[A-Z]", "far past"),
+    ] {
+        let error = Masker::check(&masking(&[], &[pattern])).unwrap_err();
+        assert!(error.to_string().contains(reason), "{pattern}: {error}");
+    }
+    for key in ["", " cvv", "card.", &long] {
+        assert!(Masker::check(&masking(&[key], &[])).is_err(), "{key}");
+    }
+    scanner(
+        &["cvv", "пароль"],
+        &[
+            r"\S+@\S+\.com",
+            r"(?i)bearer [\w.~+/-]+=*",
+            r"eyJ[\w-]+\.[\w-]+\.[\w-]+",
+            r"(?s)-----BEGIN .*?-----END [A-Z ]+-----",
+            r"[A-Z]{2}\d{2}[A-Z0-9]{11,30}",
+            r"AKIA[0-9A-Z]{16}",
+            r"(\d{1,3}\.){3}\d{1,3}",
+            r"(a+)+$",
+        ],
+    );
+}
+
+#[test]
+fn no_text_of_a_record_is_passed_over() {
+    let text = || CARD.into();
+    let values = Value::Array(vec![
+        Value::Int(-4_111_111_111_111_111),
+        Value::Double(4_111_111_111_111_111.0),
+        Value::Bytes([b"\xff", CARD.as_bytes()].concat().into()),
+        Value::Map(vec![(text(), CARD.into())]),
+    ]);
+    let attributes = || vec![(text(), values.clone())];
+    let origin = Origin {
+        resource: attributes(),
+        resource_schema_url: text(),
+        entity_refs: vec![stratum_model::EntityRef {
+            schema_url: CARD.into(),
+            kind: CARD.into(),
+            id_keys: vec![CARD.into()],
+            description_keys: vec![CARD.into()],
+        }],
+        scope_name: text(),
+        scope_version: text(),
+        scope_attributes: attributes(),
+        scope_schema_url: text(),
+        ..Origin::default()
+    };
+    let log = Log {
+        severity_text: text(),
+        body: values.clone(),
+        attributes: attributes(),
+        event_name: text(),
+        ..Log::default()
+    };
+    let span = Span {
+        trace_state: text(),
+        name: text(),
+        attributes: attributes(),
+        events: vec![Event {
+            name: text(),
+            attributes: attributes(),
+            ..Event::default()
+        }],
+        links: vec![Link {
+            span_id: CARD.as_bytes().into(),
+            trace_state: text(),
+            attributes: attributes(),
+            ..Link::default()
+        }],
+        status_message: text(),
+        ..Span::new(TraceId([1; 16]), SpanId([2; 8]))
+    };
+    let mut scanner = scanner(&[], &[]);
+    let masked = (
+        scanner.origin(&origin).unwrap(),
+        scanner.log(&log, &attributes()).unwrap(),
+        scanner.span(&span).unwrap(),
+    );
+    let printed = format!("{masked:?}");
+    assert!(
+        !printed.contains("41111") && !printed.contains("52, 49"),
+        "{printed}"
+    );
+    assert_eq!(scanner.take_kinds().names(), "card");
+}
+
+fn masked_attributes(mut scanner: Scanner, body: &str, attributes: Vec<(&str, Value)>) -> String {
+    let log = Log {
+        body: body.into(),
+        attributes: attributes
+            .into_iter()
+            .map(|it| (it.0.into(), it.1))
+            .collect(),
+        ..Log::default()
+    };
+    Value::Map(scanner.log(&log, &Vec::new()).unwrap().0.attributes).to_text()
+}
+
+#[test]
+fn attributes_are_masked_by_their_names_and_none_is_lost() {
+    let nested = Value::Map(vec![
+        ("number".into(), Value::Int(5)),
+        ("brand".into(), "visa".into()),
+    ]);
+    let attributes = vec![
+        ("payment.CVV", Value::Int(123)),
+        ("cvv_2", "456".into()),
+        ("cvv_checked", Value::Bool(true)),
+        ("number", Value::Int(1)),
+        ("card", nested),
+        ("service.name", "shop".into()),
+        (CARD, "a".into()),
+        ("4000000000061111", "b".into()),
+    ];
+    assert_eq!(
+        masked_attributes(
+            scanner(&["cvv", "card.number", "name"], &[]),
+            "",
+            attributes
+        ),
+        r#"{"payment.CVV":"***","cvv_2":"***","cvv_checked":true,"number":1,"card":{"number":"***","brand":"visa"},"service.name":"shop","************1111":"a","************1111_2":"b"}"#
+    );
+}
+
+#[test]
+fn a_value_that_a_parser_took_out_of_a_masked_line_is_masked() {
+    let attributes = vec![
+        ("token", "hunter-2".into()),
+        ("user", "ann".into()),
+        ("other", "no 2".into()),
+    ];
+    assert_eq!(
+        masked_attributes(
+            scanner(&[], &[r"token=\S+"]),
+            "user=ann token=hunter-2",
+            attributes
+        ),
+        r#"{"token":"***","user":"ann","other":"no 2"}"#
+    );
+}
+
+#[test]
+fn any_text_stays_utf_8_and_any_bytes_are_taken() {
+    let pieces = [
+        "cvv", "=", ":", "\"", "\\", "'", "é", " ", "{", "}", "<", ">", CARD, "4111", "^", "%",
+        "-", ".", "1", "D", "\x1b[", "m", "@", "2512",
+    ];
+    let (mut scanner, mut random) = (scanner(&["cvv"], &[r"\w{2}@"]), 1_u64);
+    for _ in 0..200_000 {
+        let text = String::from_iter((0..8).map(|_| {
+            random = random
+                .wrapping_mul(6_364_136_223_846_793_005)
+                .wrapping_add(1);
+            pieces[(random >> 33) as usize % pieces.len()]
+        }));
+        let masked = scanner.text(&text);
+        assert!(masked.is_some() || first_card(&text).is_none(), "{text}");
+        scanner.bytes(&text.as_bytes()[..text.len() - 1]);
+    }
+}
