@@ -4,7 +4,7 @@
 //! 1. A query is *large* once it has spent its *allowance* of CPU time, on all nodes together. Its tasks then
 //!    run in *the back*: on threads of their own, since not all work yields. A query that begins to scan
 //!    ([`stratum_plan::is_scan`]) keeps only a small allowance.
-//! 2. A query's *size* is the CPU time that it has used. Its *rank* is the number of times that has doubled.
+//! 2. A query's *size* is the CPU time that it has used on all nodes. Its *rank* is the number of times that has doubled.
 //! 3. Whenever a thread is free, it polls a task of the highest [`Class`], then of the lowest rank, and then
 //!    of the oldest query: finishing one by one beats all finishing last (`run_queue`). A query gains a rank
 //!    each time its age doubles (highest response ratio next), so a stream of small ones cannot starve it.
@@ -49,6 +49,9 @@ const AGE_AT_START: Duration = Duration::from_millis(100);
 /// Ranks up to this one, or 512 ms, go by age alone. The dearer everyday queries, such as searches for
 /// traces, would otherwise wait for all the cheaper ones.
 const EVERYDAY_RANK_MAX: u32 = 4;
+/// Many scans run until they are given up. One that can end in a second must not share the cores equally
+/// with those. See journal/one-scheduler.md.
+const HALVINGS_PER_LARGE_RANK: u32 = 4;
 /// It is spent on other threads, where it cannot be measured.
 const CPU_PER_GET: Duration = Duration::from_micros(150);
 /// A thread is not offered to others sooner, since that costs some microseconds.
@@ -186,7 +189,7 @@ impl Account {
 
     /// The CPU time by which it is ranked.
     pub fn size(&self) -> Duration {
-        (self.used()).max(Duration::from_nanos(self.least_nanos.load(Relaxed)))
+        (self.spent()).max(Duration::from_nanos(self.least_nanos.load(Relaxed)))
     }
 
     /// For work that is a part of something which has this [`Self::size`], such as a peer's query.
@@ -248,9 +251,13 @@ impl Account {
 
     /// The more, the sooner its tasks run within their class: its age, halved for each rank.
     pub(crate) fn urgency(&self, now: Instant) -> u64 {
-        let halvings = rank_of(self.size()).saturating_sub(EVERYDAY_RANK_MAX);
+        let ranks = rank_of(self.size()).saturating_sub(EVERYDAY_RANK_MAX);
+        let halvings = match self.is_large() {
+            true => ranks * HALVINGS_PER_LARGE_RANK,
+            false => ranks,
+        };
         let age = self.age_at(now) + AGE_AT_START;
-        age.as_nanos() as u64 >> halvings
+        nanos(age).unbounded_shr(halvings)
     }
 
     /// How long ago it began.
@@ -280,6 +287,14 @@ impl Account {
     /// For a part of its work that is to be ranked as a new query.
     pub fn with_own_priority(&self) -> Arc<Self> {
         (self.scheduler).open_account_with(self.class(), self.waits.clone())
+    }
+
+    /// The class in whose line its tasks wait. On a node without a back, no scan may go before a panel.
+    pub(crate) fn line(&self) -> Class {
+        match self.is_large() && self.scheduler.back.is_none() {
+            true => Class::Background,
+            false => self.class(),
+        }
     }
 
     fn back(&self) -> Option<&RunQueue> {
@@ -396,7 +411,7 @@ mod tests {
     use super::*;
 
     /// Queries are a name, a size and an age in milliseconds, the oldest first. Each has two tasks of two
-    /// steps, and all are ready together. `d` is a dashboard's refresh, and `u` is upkeep.
+    /// steps, and all are ready together. `d` is a dashboard's refresh, and `u` is upkeep. `X` and `Y` are large.
     async fn check(queries: &[(char, u64, u64)], expected: &str) {
         let scheduler = CpuScheduler::new(1, Duration::MAX, None, Governor::unlimited());
         let (end, mut accounts) = (Instant::now() + Duration::from_mins(1), Vec::new());
@@ -407,7 +422,10 @@ mod tests {
                 'u' => Class::Upkeep,
                 _ => Class::Person,
             });
-            account.rank_as(Duration::from_millis(size));
+            account.charge_for_peer(Duration::from_millis(size));
+            if matches!(name, 'X' | 'Y') {
+                account.allow_only(Duration::ZERO);
+            }
             accounts.extend([(name, account.clone()), (name, account)]);
         }
         advance(end - Instant::now()).await;
@@ -441,6 +459,13 @@ mod tests {
     async fn a_higher_class_goes_first_whatever_the_sizes_and_ages() {
         let queries = [('d', 1, 20_000), ('p', 1000, 10), ('u', 32_000, 0)];
         check(&queries, "uuuuppppdddd").await;
+        check(&[('X', 3000, 1000), ('d', 1, 0)], "ddddXXXX").await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_scan_that_has_had_less_goes_first_unless_the_other_is_far_older() {
+        check(&[('X', 5000, 9000), ('Y', 2000, 500)], "YYYYXXXX").await;
+        check(&[('X', 5000, 59_000), ('Y', 2000, 50)], "XXXXYYYY").await;
     }
 
     #[tokio::test(start_paused = true)]

@@ -99,7 +99,7 @@ impl RunQueue {
     /// How many tasks would go before one of `account`'s, counting up to `each_max` of each query.
     pub fn ahead_of(&self, account: &Account, each_max: usize) -> usize {
         let (now, queries) = (Instant::now(), self.ready.queries.lock());
-        let priority = |it: &Account| (it.class(), it.urgency(now));
+        let priority = |it: &Account| (it.line(), it.urgency(now));
         let ahead = queries
             .by_arrival
             .values()
@@ -190,7 +190,7 @@ impl Queries {
 
 fn line_up(lines: &mut [Line], account: &Account, now: Instant) {
     let place = (account.urgency(now), Reverse(account.arrival));
-    lines[account.class() as usize].order.push(place);
+    lines[account.line() as usize].order.push(place);
 }
 
 #[cfg(test)]
