@@ -44,12 +44,31 @@ Rows that have nothing that is sought get no cell, where no such row can pass. A
 
 **The price:** a word's first viewer pays 15 to 35 ms more, for setting and testing bits.
 
+## A small run, starved
+
+`stratum-past` with 120 services, three nodes, 200 dashboards, 40 people and exact bounds. Compilers filled the machine, so the nodes got 3.4 and 3.9 cores in all. Each column is one run (m), and the second has other changes too: admission and the classes of queries.
+**The second build had opt-level 1 and debug assertions, and the first was fully optimized.** So their CPU times do not compare.
+
+| | before | after |
+|---|--:|--:|
+| requests that failed in the first burst, on empty nodes | 1,386 | 172 |
+| in the second burst | 0 | 361, of which 15 were people's. Those that were sampled were admission's refusals |
+| the share of panels' time on peers that had no name, or was for the window or for shared work | 15% | under 6% |
+| answers that were wrong | 0 of 205 | 0 of 326 |
+
+Far fewer fail on an empty window. But a burst still needs more CPU than those nodes had, and the logs show one more loop.
+
+**Viewers that have queued come out of order.** A kept result serves only an asker whose end and whose version are both no earlier than its own. With round bounds 80% of the counts of one service were topped up, at 1.5 CPU-ms each. With exact bounds 50 to 66% were, at 11 ms, and the others took 30 to 44.
+The first viewer could also keep its result up to a period's start some seconds back, which any viewer of that burst can top up. That would save about a sixth of a burst (c), and nothing on pages of rows. It was not built.
+
 ## Not built
 
 - **Checking totals without reading pages.** The check is the first line of that table for a whole period: about 20 ms and 0.5 MB, once for each period and node (c).
 - **Reading a period's shorter side, and subtracting.** It would halve the pages' 60 ms and 10 MB on average, or about half a core in all (c). Later viewers would gain nothing.
 - **Spreading timelines over homes.** One edge is already spread over its node's cores, and a panel's viewers meet at one home.
 - **Deleting `edges.rs` and `match_lists.rs`.** Named services, small stores and edges of over eight days still have nothing else.
+
+**The limit on a kept result,** about 4.5 MB on a node of 8 GiB, stays. A page of 1,000 rows or a count of 3,000 services takes under half of it (g), and pages were topped up in the run above.
 
 ## What building costs
 
