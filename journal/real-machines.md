@@ -117,3 +117,33 @@ presumably because it shares its priority with live merges and summaries, which 
 3. What does the loss of a query node cost, now that every query depends on every home?
 
 The fourth run's layout is kept, so that the two can be compared. It is the smallest that has held the rate.
+
+Commit a506fcad, once, on 256 cores, with frame pointers and without alert rules. It has the order people, panels, scans, and the new admission, but not the later changes to pages, traces and transfers. One query node was cut off as minute 4 began.
+
+    RECORDS=10M bench/machines.sh crowd --warm-up 30s --duration 5m --settle-max 2s --check-each 1
+
+**The run failed at its end, so no answer was checked and there is no final count.** A shard of the bucket ran out of its 16 GiB as the crowd stopped, and the benchmark gave up when it could not read that shard's counters. The figures below are from the nodes' logs and metrics.
+**The hosts were busy.** They withheld 0.2 to 2.0 cores of each query machine's seven, up to 2.0 of a registrar's six and up to 1.4 of a shard's four. The fourth run's took next to nothing, so the two cannot be compared after all.
+
+| minute | records/s | backlog, files | people's queries that were not large: p50, p99 ms | panels: p50, p99 ms |
+|---|--:|--:|--:|--:|
+| 1 | | 1,517 | 235, 1,714 | 918, 5,308 |
+| 2 | 1.89M | 1,863 | 464, 3,316 | 2,856, 17,193 |
+| 3 | 1.90M | 2,064 | 774, 3,964 | 4,543, 14,300 |
+| 4, one query node of six cut off | 1.90M | 2,287 | 756, 4,527 | 5,097, 18,952 |
+| 5, without it | 1.90M | 2,420 | 1,284, 4,360 | 7,302, 24,786 |
+
+Those are the server's times for all kinds together, and so are kinder than the main number. The benchmark saw no everyday query fail, and two scans.
+
+1. **Acks.** By the writers' own histogram, 16% took under 0.5 s, 90% under 1 s and 99% under 2 s. The target is a p99 of 0.5 s. The writers used 53 cores, which is 28 µs a record against a target of 16.5. The backlog was not level.
+2. **Waits.** The order of classes held: people hardly waited for admission, and panels did for half of their time. But people still spent 34 to 51% of theirs in the queue for a core, and their tasks on peers half or more. The nodes got only 2.6 to 2.9 of their four cores, since the host and the network's tunnel took the rest. The replay's nodes get all four, and its runs end before minute 2, where these waits doubled.
+   Why they go on rising is not known. A query's CPU time stayed near 200 ms, so the likelier causes are the host and the growing backlog (guessed).
+3. **The lost node** left the median as it was in its minute, and raised the p99 by a seventh. In the fourth run the worst kind's rose fivefold, but that is another measure, and a writer was lost too.
+
+| where the CPU went, in minute 2 | |
+|---|---|
+| a query node | 59% in the front's threads, 22% in the back's, and 14% in transfers. Zstandard's sequences alone were 17% |
+| two writers | 63% merging and 27% ingesting. Summaries were about 26%, merges of data files 17%, decoding OTLP 12%, and sentences 3%. No function had over 4% |
+
+**For a run of half an hour** the bucket cannot be in memory: it reached 240 GB in six minutes, since replaced files stay for 150 s and the rest for good. That is over 700 GB in 30 minutes (computed), which needs about 64 shards of 16 GiB, or a retention of a few minutes.
+The cluster was held for eleven minutes, and took 47 core-hours.
