@@ -80,16 +80,28 @@ impl ChunkList {
     }
 
     pub fn get(&self, leaf: Leaf) -> Option<Chunk> {
-        if !self.is_sound() {
-            return Some(Chunk {
-                leaf,
-                extent: UNREADABLE,
-                has_dictionary: false,
-            });
-        }
-        let mut leaves = &self.stored[0][..];
-        let place = from_fn(|| take(&mut leaves)).position(|it| it == u64::from(leaf))?;
-        take_chunk(&mut self.lists().map(|list| skip(list, place)))
+        self.select([leaf]).next()
+    }
+
+    /// The chunks of these leaves, which are in order, by one pass over the lists.
+    pub fn select(&self, leaves: impl IntoIterator<Item = Leaf>) -> impl Iterator<Item = Chunk> {
+        let (mut lists, is_sound) = (self.lists(), self.is_sound());
+        leaves.into_iter().filter_map(move |leaf| {
+            if !is_sound {
+                return Some(Chunk {
+                    leaf,
+                    extent: UNREADABLE,
+                    has_dictionary: false,
+                });
+            }
+            let mut left = lists[0];
+            let mut stored = from_fn(|| take(&mut left)).enumerate();
+            let (place, found) = stored.find(|it| it.1 >= u64::from(leaf))?;
+            if place > 0 {
+                lists = lists.map(|list| skip(list, place));
+            }
+            (found == u64::from(leaf)).then(|| take_chunk(&mut lists))?
+        })
     }
 
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
@@ -169,6 +181,8 @@ mod tests {
                 Vec::from_iter((0..200).filter_map(|it| list.get(it))),
                 chunks
             );
+            let thirds = chunks.iter().copied().filter(|it| it.leaf % 3 == 0);
+            assert!(list.select((0..200).step_by(3)).eq(thirds), "{seed}");
             assert_eq!(Vec::from_iter(list.all().unwrap()), chunks);
         }
     }

@@ -351,7 +351,9 @@ impl Footer {
         let stored = columns
             .into_iter()
             .filter(|&column| *column != Column::Fixed(Fixed::Service));
-        let chunks = stored.flat_map(|column| self.chunks(group, column));
+        let mut leaves = Vec::from_iter(stored.flat_map(|column| self.leaves(column)));
+        leaves.sort_unstable();
+        let chunks = self.groups()[group].chunks.select(leaves);
         let mut extents: Vec<_> = chunks.map(|chunk| chunk.extent).collect();
         extents.sort_unstable();
         extents.dedup();
@@ -367,7 +369,7 @@ impl Footer {
 
     /// Whether some row of the group may have a value for `column`.
     pub fn may_have(&self, group: usize, column: &Column) -> bool {
-        self.chunks(group, column).next().is_some()
+        (self.leaves(column)).any(|leaf| self.groups()[group].chunks.get(leaf).is_some())
     }
 
     /// The stored bytes of a key's own column in a row group, if its values do not repeat there. Otherwise 0.
@@ -429,8 +431,8 @@ impl Footer {
                 .is_ok()
     }
 
-    fn chunks(&self, group: usize, column: &Column) -> impl Iterator<Item = Chunk> + use<'_> {
-        let (layout, group) = (&self.layout, &self.groups()[group]);
+    fn leaves(&self, column: &Column) -> impl Iterator<Item = Leaf> + use<'_> {
+        let layout = &self.layout;
         let (leaves, shredded) = match column {
             Column::Fixed(fixed) => ([layout.fixed(*fixed), layout.nanos(*fixed), None], &[][..]),
             Column::Whole(map) => {
@@ -448,10 +450,7 @@ impl Footer {
                 leaf => ([leaf, None, None], &[][..]),
             },
         };
-        let leaves = leaves
-            .into_iter()
-            .chain(shredded.iter().map(|it| Some(it.1)));
-        leaves.filter_map(|leaf| group.chunk(leaf))
+        (leaves.into_iter().flatten()).chain(shredded.iter().map(|it| it.1))
     }
 }
 
