@@ -15,7 +15,7 @@ const LIFETIME_MIN: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs
 const LIFETIME_PER_OBJECT: Duration = Duration::from_millis(10);
 /// Whoever asks for the status wants to hear of trouble, not to wait it out.
 const WAIT_MAX: Duration = Duration::from_millis(300);
-const LISTING_TIMEOUT: Duration = Duration::from_mins(30);
+const LISTING_TIMEOUT: Duration = Duration::from_hours(6);
 
 /// This node's last listing.
 #[derive(Default)]

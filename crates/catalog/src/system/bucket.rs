@@ -29,6 +29,11 @@ use crate::{
 
 /// The control objects of a folder that are written again and again.
 const FIXED_PATHS: [&str; 2] = [UNKNOWN_PATH, "ids/manifest"];
+/// Nobody waits for the size of a large bucket, and listing it at full speed takes an eighth of a core from
+/// queries. With these pauses a million objects take nine minutes.
+const UNPACED_OBJECTS_MAX: u64 = 20_000;
+const PAGE_OBJECTS: u64 = 1000;
+const PAGE_PAUSE: Duration = Duration::from_millis(500);
 
 pub struct StoreBucket {
     pub store: Store,
@@ -253,6 +258,9 @@ impl Bucket for StoreBucket {
             .map_err(CatalogError::unavailable)?
         {
             size = (size.0 + 1, size.1 + object.size);
+            if size.0 > UNPACED_OBJECTS_MAX && size.0.is_multiple_of(PAGE_OBJECTS) {
+                tokio::time::sleep(PAGE_PAUSE).await;
+            }
         }
         Ok(size)
     }
