@@ -130,6 +130,7 @@ These eight, in order, explain why Stratum has its shape.
 | [cache.md](cache.md) | reading the bucket |
 | [local-tier.md](local-tier.md), [query-waits.md](query-waits.md) | copying each new object to one query node; the queue for a core, the lease, hedging and outages |
 | [homes.md](homes.md) | removing that tier; homes keep footers and open their files; lazy footers; a cheaper GET |
+| [cheaper-gets.md](cheaper-gets.md) | sending the usual GET without the general client; footers decoded in place; opening no further ahead than is read |
 | [throttling.md](throttling.md) | a bucket that says to slow down, and why a refusal is not damage |
 | [two-faults-of-buckets.md](two-faults-of-buckets.md) | throttling within a 200, and a first start in a crowded bucket |
 | [other-stores.md](other-stores.md), [packages.md](packages.md) | GCS, Azure, R2 and Ceph behind one client; how each package is tested |

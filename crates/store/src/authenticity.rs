@@ -159,6 +159,16 @@ impl Authentic {
             && list(folder, None).await.is_ok()
     }
 
+    /// Whether a reply with these headers is known to be the bucket's own.
+    pub fn knows(&self, content_type: Option<&str>, tag: Option<&str>) -> bool {
+        let statement = Statement {
+            content_type,
+            tag,
+            bytes: 0,
+        };
+        self.known.lock().contains(&statement.form())
+    }
+
     async fn check(&self, path: &Path, statement: Statement<'_>) -> Result<()> {
         let form = statement.form();
         let is_known = || self.known.lock().contains(&form);

@@ -16,6 +16,7 @@ use crate::{
     absence::Check404,
     authenticity::Authentic,
     date::{LastDate, NoteDate},
+    direct::Direct,
     error::{Result, StoreError},
     etag_spelling::EtagSpelling,
     folder::{Folder, Root},
@@ -51,6 +52,7 @@ pub(crate) struct Remote {
     /// The same as [`Backend::data`].
     pub client: Arc<Authentic>,
     pub spelling: Arc<EtagSpelling>,
+    pub direct: Option<Arc<Direct>>,
 }
 
 impl Backend {
@@ -124,7 +126,7 @@ impl Backend {
         })
     }
 
-    fn s3(
+    pub(crate) fn s3(
         builder: AmazonS3Builder,
         location: &str,
         idle_connections_max: usize,
@@ -176,6 +178,12 @@ impl Backend {
         let control = authentic(builder.client(dated, 3, usize::MAX)?);
         let for_data = transfers(Arc::new(ReqwestConnector::default()), true);
         let data = authentic(builder.client(for_data, 0, idle_connections_max)?);
+        let direct = match &builder {
+            Builder::S3(builder) => {
+                Direct::new(builder, &prefix, data.clone(), idle_connections_max)
+            }
+            Builder::Gcs(_) | Builder::Azure(..) => None,
+        };
         Ok(Self {
             name,
             control,
@@ -188,6 +196,7 @@ impl Backend {
                 prefix,
                 client: data.clone(),
                 spelling,
+                direct: direct.map(Arc::new),
             }),
             ..Self::of(data)
         })

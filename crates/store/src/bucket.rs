@@ -8,7 +8,7 @@ use futures::{
     StreamExt, TryStreamExt, future,
     stream::{self, BoxStream, FuturesUnordered},
 };
-use object_store::{GetOptions, GetResult, GetResultPayload, ObjectStoreExt, path::Path};
+use object_store::{ObjectStoreExt, path::Path};
 use parking_lot::Mutex;
 use stratum_model::{Kind, ObjectName};
 use tokio::{sync::Semaphore, time::Instant};
@@ -24,6 +24,7 @@ use crate::{
     losses::Losses,
     outage::Outage,
     reads::Reads,
+    reply::Reply,
     retry::{Failure, TIMEOUTS_MAX, retry, retry_unless, within},
     throttle::Throttle,
     transfer::{Link, TELLING_BYTES, transfer_time_max},
@@ -41,8 +42,8 @@ const PARTS_IN_FLIGHT_MAX: usize = 4;
 const LIGHT_QUERY_BYTES_MAX: u64 = 64 << 20;
 /// But not on a node that has more under way, whose processor the repeats would fill.
 const EAGER_GETS_IN_FLIGHT_MAX: usize = 256;
-/// Reading this much for nothing costs less than a new connection's handshake.
-const DRAINED_BYTES_MAX: u64 = 128 << 10;
+/// Reading this much for nothing costs less than a new connection's handshake and slow start.
+const DRAINED_BYTES_MAX: u64 = 1 << 20;
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(300);
 /// S3 takes 1,000 in a request, but needs seconds for so many.
 const DELETES_PER_REQUEST_MAX: usize = 250;
@@ -267,15 +268,18 @@ impl Bucket {
         timeout: Duration,
         reads: &Reads,
     ) -> Result<Vec<Bytes>, Failure> {
-        let path = path(object);
+        // A refusal costs a direct request its connection.
+        let direct = (self.backend.remote.as_ref()).and_then(|it| it.direct.as_ref());
+        let direct = direct.filter(|it| !it.is_resting() && !self.budget.is_limited());
         let request = || {
-            reads.count_request();
-            let (objects, path) = (self.backend.data.clone(), path.clone());
-            let options = GetOptions {
-                range: Some(range.clone().into()),
-                ..Default::default()
-            };
-            async move { objects.get_opts(&path, options).await }
+            let (objects, object) = (self.backend.data.clone(), object.clone());
+            Reply::to_request(
+                direct.cloned(),
+                objects,
+                object,
+                range.clone(),
+                reads.clone(),
+            )
         };
         // Only the wait for the first byte is raced.
         let reply = match self.hedger(reads) {
@@ -288,26 +292,12 @@ impl Bucket {
                 reply
             }
         };
-        let reply = reply.map_err(|error| StoreError::reading(object, error));
         self.budget.observe(object, &reply);
         let reply = reply?;
         self.outage.note_answer();
         let first_byte = Instant::now();
-        let length = (reply.range.end - reply.range.start) as usize;
-        let (parts, arrived) = if let GetResultPayload::Stream(mut chunks) = reply.payload {
-            let mut body = Body::new(wanted, range.start..range.start + length as u64);
-            while let Some(chunk) = within(timeout, chunks.try_next()).await?? {
-                reads.count_bytes(chunk.len());
-                body.push(&chunk);
-            }
-            let arrived = (body.position - range.start) as usize;
-            (body.finish(), arrived)
-        } else {
-            let whole = reply.bytes().await?;
-            let arrived = whole.len();
-            reads.count_bytes(arrived);
-            (Body::cut(wanted, whole), arrived)
-        };
+        let length = reply.length();
+        let (parts, arrived) = reply.read(range.start, wanted, timeout, reads).await?;
         metrics::counter!("stratum_store_read_bytes_total").increment(arrived as u64);
         if arrived != length {
             return Err(
@@ -412,10 +402,11 @@ impl Bucket {
 }
 
 /// A request that is dropped takes its connection with it.
-async fn drain(losers: FuturesUnordered<impl Future<Output = object_store::Result<GetResult>>>) {
-    losers.and_then(GetResult::bytes).count().await;
+async fn drain(losers: FuturesUnordered<impl Future<Output = Result<Reply>>>) {
+    let read = async |reply: Reply| Ok(reply.read(0, &[], DRAIN_TIMEOUT, &Reads::default()).await);
+    losers.and_then(read).count().await;
 }
 
-fn path(object: &ObjectName) -> Path {
+pub(crate) fn path(object: &ObjectName) -> Path {
     object.to_string().into()
 }

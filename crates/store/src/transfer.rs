@@ -46,7 +46,7 @@ pub(crate) const TELLING_BYTES: usize = 256 << 10;
 /// A smaller upload ends within its first timeout even on the narrowest link.
 const SMALL_TELLING_BYTES: usize = 16 << 10;
 /// Less than any caller waits before it gives a request up as late.
-const POOL_SILENCE_MAX: Duration = Duration::from_millis(500);
+pub(crate) const POOL_SILENCE_MAX: Duration = Duration::from_millis(500);
 /// A new pool costs a handshake for each of its connections.
 const POOL_AGE_MIN: Duration = Duration::from_secs(5);
 
