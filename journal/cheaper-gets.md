@@ -53,3 +53,23 @@ The limit is in bytes so that 400 small files still open in one round. Waves and
 
 An admin's first request for a node's status lists the bucket, for `bucket_bytes`. At full size that took 0.7 cores on six nodes (m). Release 0.3 documents the field, so it stays.
 Beyond 20,000 objects the listing now pauses half a second for each thousand. It does the same work at about an eighth of the rate (c), and a million objects take nine minutes.
+
+## What the caches miss
+
+I had guessed that scans push out what everyday queries need. So one run of `stratum-past` logged every GET and every decoded footer: all services, the whole month, three new nodes with caches of 512 MiB, 30 people, 10 dashboards and 35 s.
+It was barely optimized and starved, so it answered only some 150 queries, and none became large. **It says little of a node that has run for an hour, and nothing of scans.**
+
+| (m) | GETs | MB | of which wanted | the same range again, on the same node |
+|---|--:|--:|--:|--:|
+| rows of data files, for queries | 13,393 | 2,271 | 69% | 0.6% |
+| data files otherwise: the window, and footers | 35,858 | 5,976 | 59% | 11% |
+| blocks of summaries | 3,029 | 419 | 94% | 4% |
+| footers of summaries, and headers of segments | 2,622 | 73 | 100% | 9% |
+| probes and footers of indexes | 4,020 | 165 | 100% | 0.2% |
+
+- **Nearly every miss was a first read,** so no policy would have saved it, and the caches were left as they are.
+- **A count's first round is the footers of summaries, and no cache can hold those.** A month is 287,000 parts, whose footers take 4.9 GB as they are stored (c). Only a layout that finds a term's block without the footer, as the index has, would save that round.
+- **The largest reader was not a query.** Reads of over 128 kB that bypass the cache, which must be mostly the window's, fetched 4.3 GB for 1.9 GB of chunks. Laying the window's columns side by side in a flushed file would save the rest.
+- 1,476 of 8,210 data footers were decoded a second time on the same node.
+
+With short queues a scan no longer declares all that it will read at its start. So more of it enters the cache of ranges than before, where it meets S3-FIFO's small queue and the limit on the disk's turnover. That was not measured.
