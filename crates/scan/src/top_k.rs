@@ -207,13 +207,6 @@ impl TopK {
         self.state.lock().matches.push((rows, best));
     }
 
-    /// How many row groups have a row that reaches the bar, and have not been read whole.
-    pub fn leading_groups(&self) -> usize {
-        let bar = self.bar();
-        let matches = &self.state.lock().matches;
-        matches.iter().filter(|(_, best)| *best >= bar).count()
-    }
-
     /// The row groups that surely have a row of the answer, if no unread row beats `promise`.
     pub fn take_winners(&self, promise: i64) -> Vec<Candidate> {
         let bar = self.bar();

@@ -9,8 +9,7 @@
 //!    the one before suggests. If that is much, summaries are asked more closely first.
 //! 4. A row that leads now may yet be beaten, and its other columns are most of its cost. So a large
 //!    wave only *finds* rows. A row group is read again, for whole rows, once nothing that is unread
-//!    could beat its best, or
-//!    little is unread. This is late materialization. But if counts say that most of its row groups have one of the
+//!    could beat its best. This is late materialization. But if counts say that most of its row groups have one of the
 //!    first rows, that would only cost a round.
 //!
 //! Invariant: only rows that have been read raise the bar (`top_k`). Counts rule out where no row can match, and
@@ -51,8 +50,6 @@ const GROWTH: f64 = 8.0;
 const GROWTH_MAX: f64 = 64.0;
 /// Fewer row groups are read sooner than counted.
 const COUNTED_GROUPS_MIN: Threshold = Threshold::new(64);
-/// With so many, about a fifth of the row groups that lead may yet be beaten.
-const LEADING_PER_UNREAD_GROUP: Threshold = Threshold::new(4);
 /// Between two waves: further, by segments, and more finely.
 const RECOUNTS_MAX: usize = 3;
 
@@ -101,8 +98,7 @@ async fn find_first_rows<O: Reducer>(
 ) -> Result<()> {
     let mut waves = Waves::start(pruner, newest, top_k).await?;
     while let Some(promise) = waves.unread.promise_above(top_k.bar()) {
-        let safe_above = if waves.is_nearly_done() { i64::MIN } else { promise };
-        morsels.reread(top_k.take_winners(safe_above)).await?;
+        morsels.reread(top_k.take_winners(promise)).await?;
         if !waves.narrow(promise).await? {
             waves.read_wave(promise, morsels).await?;
         }
@@ -203,16 +199,6 @@ impl<'a> Waves<'a> {
             doubt: 1,
             is_rare: false,
         })
-    }
-
-    /// Whether what is unread is too little to beat many of the rows that lead. Those are then read whole beside
-    /// it, and not a round or two after it.
-    fn is_nearly_done(&mut self) -> bool {
-        let (bar, leading) = (self.top_k.bar(), self.top_k.leading_groups());
-        bar > i64::MIN
-            && leading > 0
-            && self.unread.has_few_files(bar)
-            && LEADING_PER_UNREAD_GROUP.get() * self.unread.groups_reaching(bar) <= leading
     }
 
     /// The score down to which the next wave is to read, if nothing that is unread is above `promise`.
