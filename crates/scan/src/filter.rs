@@ -175,7 +175,14 @@ impl Filter {
         };
         let is_wide = || (self.services()).is_none_or(|it| it.len() > UNASKED_SERVICES_MAX.get());
         let is_useful = self.seeks_ids() || self.condition.needs_key(is_wanted) && is_wide();
-        let mut keys = self.condition.keys();
+        let mut keys = match &self.condition {
+            // Beside an id, the other tests' attributes would only name those services again.
+            Condition::All(parts) if !self.names_ids && !is_wide() => {
+                let of_ids = parts.iter().filter(|it| seeks_ids(it));
+                of_ids.flat_map(Condition::keys).collect()
+            }
+            all => all.keys(),
+        };
         keys.retain(|&key| is_useful && is_wanted(key));
         keys.sort_unstable();
         keys.dedup();
@@ -415,5 +422,42 @@ fn cost(column: &Column) -> u8 {
         Column::Fixed(_) => 0,
         Column::Attribute(..) => 1,
         Column::Whole(_) => 3,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use stratum_plan::{Comparison, Output, Predicate, Scalar};
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[test]
+    fn in_a_named_service_the_index_is_asked_only_about_the_test_of_an_id() {
+        let is = |column, value: &str| {
+            Predicate::Compare(Scalar::Column(column), Comparison::Equal, value.into())
+        };
+        let field = |key: &str, value| {
+            let each = AttributeMap::ALL.map(|map| is(Column::Attribute(map, key.into()), value));
+            Predicate::Or(each.into())
+        };
+        let keys = |tests: &[&Predicate]| {
+            let predicate = Predicate::all(tests.iter().copied().cloned());
+            let output = Output::Rows(Vec::new());
+            let request = ScanRequest::new(Signal::Logs, TimeRange::ALL, predicate, output);
+            let interrupt = Interrupt::at(Instant::now() + Duration::from_hours(1));
+            let filter = Filter::new(&request, &mut Compiler::new(Arc::default()), &interrupt);
+            filter.unwrap().keys_to_look_up()
+        };
+        let service = is(Column::Fixed(Fixed::Service), "cart");
+        let (pod, code) = (
+            field("pod", "cart-71b578a64-2ce9d36f"),
+            field("code", "500"),
+        );
+        assert!(!keys(&[&service, &pod]).is_empty());
+        assert_eq!(keys(&[&service, &pod, &code]), keys(&[&service, &pod]));
+        assert!(keys(&[&pod, &code]).len() > keys(&[&pod]).len());
     }
 }

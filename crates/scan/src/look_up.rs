@@ -15,9 +15,12 @@ use self::{
     in_object::{in_object, keys_in},
     probes::{is_probed, probe_on_peers},
 };
-use crate::{Execution, Result, Scan};
+use crate::{Execution, Result, Scan, Threshold};
 
 const OBJECTS_AT_ONCE_MAX: usize = 1024;
+/// An attribute with more is in hundreds of services, and so in nearly every file. Its postings would go with
+/// each file that a page opens, and cost as much as its footer.
+const PAGE_TRAIT_HITS_MAX: Threshold = Threshold::new(4096);
 
 pub(crate) struct Found {
     pub postings: HashMap<Key, Postings>,
@@ -121,11 +124,14 @@ async fn in_objects(
         });
         scan.query.count_as_left(left.map(|file| file.rows).sum());
     }
-    Ok(Found {
-        postings: hits
-            .into_iter()
-            .map(|(key, postings)| (key, Postings::of(postings)))
-            .collect(),
-        blind,
-    })
+    let postings = |(key, hits): (Key, Vec<_>)| {
+        let is_everywhere =
+            key.class() == KeyClass::Trait && hits.len() > PAGE_TRAIT_HITS_MAX.get();
+        match is_everywhere && scan.top.is_some() {
+            true => (key, Postings::Anywhere),
+            false => (key, Postings::of(hits)),
+        }
+    };
+    let postings = hits.into_iter().map(postings).collect();
+    Ok(Found { postings, blind })
 }
