@@ -243,7 +243,9 @@ impl Unread {
         let (mut unknown, mut wave): (Vec<_>, Vec<_>) =
             (self.groups.drain(..count).map(|it| it.item)).partition(|it| {
                 let located = located.filter(|_| it.file.summarized);
-                located.is_none_or(|all| all.may_be_anywhere(it.wanted_times()))
+                // A quiet service's row group reaches back into times that were not counted.
+                let times = it.wanted_times().intersection(self.top.window(floor));
+                located.is_none_or(|all| all.may_be_anywhere(times))
             });
         if is_rare || unknown.len() >= FILTERED_GROUPS_MIN.get() && !self.pruner.names_services() {
             unknown = self.pruner.by_words(unknown).await?;
