@@ -20,6 +20,9 @@ No change below was timed alone at full size. Each of the first five has a test 
 **Where to cut.** Six windows of 1.7 GB hold about 59 s at 103 bytes a log (c), so the start of the last minute is always near the horizon. The cut is the one that costs least, at 400 ns for a row of a flushed file, 100 for a merged one, 16 for a summarized one and 4 for one in a block (g, from the measures below and in [timelines.md](timelines.md)).
 Asking twice would double the search. So the asking node first cuts at its own horizon, and a tenth later, since six homes differ by about that much (c). `EXPLAIN ANALYZE` and the slow-query log count the cuts by their three causes.
 
+Commit a506fcad had the cuts, with cruder costs and without that tenth. In six minutes on real machines at the full rate, five query nodes logged 31,700 queries (m). Of those 893 were cut at the horizon, 105 others for files that a home lacked, and none for merges.
+The 893 took 17% of all queries' CPU time. Their mean rose from 300 to 630 ms during the run, while the files that the window answered for fell from about 1,400 to 1,100. **So what the window lacks is now memory.**
+
 Asking each ten seconds apart would never ask twice. It would make six times the calls in the usual case, and was not built.
 
 **Pins are gone.** They kept a slow query's blocks only on the node that was asked, which has a sixth of them. A query that waits now renews its snapshot, and blocks linger for ten seconds everywhere.
