@@ -1,6 +1,7 @@
 //! Gathers requests into batches, one open for each tenant and signal. Any number may be flushing.
 //!
-//! Fast SDKs have batches of their own, which stay small and hardly wait (`urgency`).
+//! Fast SDKs have batches of their own, which stay small and hardly wait (`urgency`). So have small
+//! requests while large flushes are slow: they then queue neither for the encoder nor for the registrars.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -37,8 +38,27 @@ pub(crate) struct Batcher {
     pub bytes_max: usize,
     pub draining: CancellationToken,
     pub tasks: TaskTracker,
-    /// By tenant, signal, and whether they are for fast SDKs.
-    pub open: Mutex<HashMap<(Tenant, Signal, bool), OpenBatch>>,
+    pub open: Mutex<HashMap<(Tenant, Signal, Lane), OpenBatch>>,
+}
+
+/// Requests share a batch only with those of their lane.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Lane {
+    Usual,
+    Small,
+    Fast,
+}
+
+impl Flusher {
+    pub fn lane_of(&self, tenant: &Tenant, member: &Member) -> Lane {
+        // In a bucket that throttles, more files would only make all of them slower.
+        let passes = || self.in_flight.has_long_flushes(tenant) && !self.store.is_throttled();
+        match member.is_fast() {
+            true => Lane::Fast,
+            false if member.request.memory.is_small && passes() => Lane::Small,
+            false => Lane::Usual,
+        }
+    }
 }
 
 /// The way into a batch, whose task flushes it at once when this is dropped.
@@ -57,7 +77,8 @@ impl Batcher {
             .map(Rows::memory_bytes)
             .sum::<usize>();
         self.linger.count_request();
-        let key = (tenant, member.request.signal, member.is_fast());
+        let lane = self.flusher.lane_of(&tenant, &member);
+        let key = (tenant, member.request.signal, lane);
         let mut open = self.open.lock();
         let joined = match open.remove(&key) {
             // This fails once the batch's time is up.

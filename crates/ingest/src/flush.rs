@@ -104,7 +104,7 @@ pub(crate) struct Flusher {
     pub row_finder: RowFinder,
     pub purged_ids: PurgedIds,
     pub encoding: CpuPool,
-    /// For the small batches of fast SDKs, which cannot wait behind a large one.
+    /// For the small batches of fast SDKs and quiet senders, which cannot wait behind a large one.
     pub express_encoding: CpuPool,
     pub pressure: Pressure,
     pub in_flight: InFlight,

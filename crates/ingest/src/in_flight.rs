@@ -18,6 +18,10 @@ use tokio::time::{Instant, timeout};
 const WAIT_TARGET: Duration = Duration::from_secs(4);
 /// How long the limit outlasts a slow flush. Without it, all who were refused would get in at once.
 const SLOW_SPELL: Duration = Duration::from_secs(20);
+/// While flushes of so many rows take so long, small requests do not share them.
+const LARGE_ROWS_MIN: usize = 4096;
+const LONG_FLUSH: Duration = Duration::from_secs(1);
+const LONG_SPELL: Duration = Duration::from_secs(5);
 /// So many may always be in flight, and show when flushes are quick again.
 const ROWS_MIN: usize = 200_000;
 /// Any request may wait so long for stored rows to be read. A write holds its memory about as long.
@@ -56,6 +60,7 @@ struct Flushes {
     /// A sum that decays over [`WAIT_TARGET`], and when it was last added to.
     finished_rows: (f64, Instant),
     last_slow: Option<Instant>,
+    last_long: Option<Instant>,
     /// The part of `running` that has waited over [`QUICK_READ`] for stored rows.
     reading: Load,
 }
@@ -102,10 +107,21 @@ impl InFlight {
             let place = it.running.iter().position(|it| *it == own);
             it.running.remove(place.expect("it was pushed"));
             it.finished_rows = (it.finished_rows() + rows as f64, Instant::now());
+            if is_large_and_long(&own) {
+                it.last_long = Some(Instant::now());
+            }
             if own.0.elapsed() >= WAIT_TARGET {
                 it.last_slow = Some(Instant::now());
             }
         });
+    }
+
+    /// Whether the tenant's large flushes have lately taken long.
+    pub fn has_long_flushes(&self, tenant: &Tenant) -> bool {
+        self.with(tenant, |it| {
+            it.last_long.is_some_and(|it| it.elapsed() < LONG_SPELL)
+                || it.running.iter().any(is_large_and_long)
+        })
     }
 
     pub fn is_full(&self, tenant: &Tenant) -> bool {
@@ -129,10 +145,15 @@ impl InFlight {
                     running: Vec::new(),
                     finished_rows: (0.0, Instant::now()),
                     last_slow: None,
+                    last_long: None,
                     reading: Load::default(),
                 }),
         )
     }
+}
+
+fn is_large_and_long((began, rows): &(Instant, usize)) -> bool {
+    *rows >= LARGE_ROWS_MIN && began.elapsed() >= LONG_FLUSH
 }
 
 impl Flushes {

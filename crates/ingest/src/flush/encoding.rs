@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use tracing::Instrument;
 
 use super::{Flusher, Member, identities};
-use crate::{WriteError, cpu_pool::Helpers, joined_lines::keep, urgency::SDK_BATCH_RECORDS};
+use crate::{WriteError, batch::Lane, cpu_pool::Helpers, joined_lines::keep};
 
 /// They take some milliseconds to encode.
 const EXPRESS_RECORDS_MAX: usize = 2048;
@@ -60,8 +60,9 @@ impl Flusher {
             self.catalog.level() >= Level::SENTENCES,
             self.catalog.is_busy(),
         );
-        let is_express = members.len() * SDK_BATCH_RECORDS <= EXPRESS_RECORDS_MAX
-            && members.iter().all(Member::is_fast);
+        let parts = members.iter().flat_map(|it| &it.request.parts);
+        let is_express = parts.map(Rows::len).sum::<usize>() <= EXPRESS_RECORDS_MAX
+            && (members.iter()).all(|it| self.lane_of(&object.tenant, it) != Lane::Usual);
         let pool = match is_express {
             true => &self.express_encoding,
             false => &self.encoding,

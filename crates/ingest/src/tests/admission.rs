@@ -126,3 +126,37 @@ async fn a_small_request_is_let_in_while_its_tenants_large_ones_fill_the_memory(
     let refusal = memory.note_body_length(SMALL_BODY_BYTES_MAX + 1);
     assert!(matches!(refusal, Err(WriteError::Overloaded(_))));
 }
+
+#[tokio::test]
+async fn a_small_request_passes_large_ones_that_wait_for_the_encoder() {
+    let (cluster, tenant) = (Cluster::new().await, Tenant::default());
+    let ingester = cluster.ingester(Duration::from_millis(100));
+    let write = async |body_bytes, logs: Nanos| {
+        let mut memory = ingester.admit(&tenant).unwrap();
+        memory.note_body_length(body_bytes).unwrap();
+        let mut times = (0..logs).map({
+            let first = cluster.now - body_bytes as Nanos * 2;
+            move |it| first - 2 * it
+        });
+        let decode = move |intake: &mut Intake| times.try_for_each(|time| push(intake, "a", time));
+        ingester.write(memory, envelope(), decode).await.unwrap()
+    };
+    let (encoding, cores) = (&ingester.batcher.flusher.encoding, config(NEVER).cores);
+    let (releases, waits): (Vec<_>, Vec<_>) =
+        (0..cores).map(|_| std::sync::mpsc::channel::<()>()).unzip();
+    let hold_up = join_all(
+        waits
+            .into_iter()
+            .map(|it| encoding.run(&tenant, move || it.recv())),
+    );
+    let quiet = async {
+        while !ingester.batcher.flusher.in_flight.has_long_flushes(&tenant) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        write(1000, 20).await;
+        assert_eq!(cluster.stored().await, (1, 20));
+        drop(releases);
+    };
+    tokio::join!(biased; hold_up, write(1 << 20, 5000), quiet);
+    assert_eq!(cluster.stored().await, (2, 5020));
+}
