@@ -29,7 +29,7 @@ mod oracle;
 mod past;
 mod question;
 mod report;
-mod rig;
+pub(crate) mod rig;
 mod routes;
 mod search;
 mod snapshots;

@@ -99,7 +99,7 @@ pub struct Args {
     pub(super) snapshot_lifetime: humantime::Duration,
     #[arg(long, default_value = "5s", help_heading = SERVER_FLAGS)]
     pub(super) query_timeout_max: humantime::Duration,
-    /// [default: 4s, or 15s for the failover and sickness scenarios, so that queries are answered through a
+    /// [default: 4s, or 15s for the failover, sickness and storms scenarios, so that queries are answered through a
     /// takeover]
     #[arg(long, help_heading = SERVER_FLAGS)]
     stale_limit: Option<humantime::Duration>,
@@ -147,7 +147,10 @@ impl Args {
     pub(super) fn stale_limit(&self) -> humantime::Duration {
         self.stale_limit.unwrap_or(
             Duration::from_secs(
-                if matches!(self.scenario, Scenario::Failover | Scenario::Sickness) {
+                if matches!(
+                    self.scenario,
+                    Scenario::Failover | Scenario::Sickness | Scenario::Storms
+                ) {
                     15
                 } else {
                     4
@@ -183,6 +186,7 @@ impl Args {
                 FaultKind::RollingRestart,
             ],
             Scenario::Sickness => FaultKind::SICKNESSES,
+            Scenario::Storms => FaultKind::STORMS,
             Scenario::Overload => &[FaultKind::Overload],
             Scenario::Outage => &[FaultKind::StoreOutage],
             Scenario::Retries => &[FaultKind::KillLeader, FaultKind::StoreLostReplies],

@@ -61,6 +61,9 @@ pub enum FaultKind {
     HiddenLease,
     RespelledRetries,
     StraddlingRetries,
+    StarvedNode,
+    ThrottledBucket,
+    LostZone,
 }
 
 impl FaultKind {
@@ -120,6 +123,9 @@ impl FaultKind {
         Self::FullBucket,
     ];
 
+    /// What may befall a cluster while it is busy.
+    pub const STORMS: &[Self] = &[Self::StarvedNode, Self::ThrottledBucket, Self::LostZone];
+
     /// What should only cost time, and the faults that change the leader or lose replies meanwhile.
     pub const ODDITIES: &[Self] = &[
         Self::NarrowLink,
@@ -144,6 +150,7 @@ impl FaultKind {
             self,
             IgnoredConditions | OlderCatalog | LostCatalog | MistakenRetention | StraddlingRetries
         ) || Self::SICKNESSES.contains(&self)
+            || Self::STORMS.contains(&self)
     }
 
     /// Faults of one family would undo each other, so they never overlap.
@@ -181,6 +188,9 @@ pub enum Scenario {
     Failover,
     /// Slow links, lost routes and a full bucket, one at a time, held to their time limits.
     Sickness,
+    /// A server with a quarter of its speed, a throttled bucket and a lost zone, one at a time, on servers
+    /// of one core each, held to their limits.
+    Storms,
     /// Fivefold overload for `--duration`, held to its rate.
     Overload,
     /// One store outage of `--duration`.

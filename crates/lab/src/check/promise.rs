@@ -72,5 +72,8 @@ promises! {
     LeadMoves: "A leader that loses the bucket or its peers stops acks for at most 4 s, and a slow one hands over within 15 s.",
     QuickRefusal: "While the bucket is silent no write waits over 4 s, and once that is known, none over 1 s.",
     ReadsWhenFull: "While the bucket refuses writes, queries are fresh and nodes start.",
+    OutlastsSlowNode: "A busy server with a quarter of its speed steps aside within 10 s, and from then on no query fails.",
+    OutlastsThrottling: "While the bucket allows 40% of the requests, acks go on, and after 10 s under 5% of the queries fail.",
+    OutlastsZone: "When the leader and a compactor fall silent together, acks resume within 6 s, and after 10 s no query of the others fails.",
     OverloadRate: "Under fivefold overload the acked rate stays above 80% of its peak.",
 }

@@ -75,3 +75,9 @@ async fn alerts_hold_at_the_full_rate_and_in_an_overload_with_seed_73201() {
     let kinds = "--kinds=kill-leader,kill-all,pause-leader,partition,store-lost-replies,bucket-clock,store-outage,overload";
     check(73201, &["--alerts", "--scenario=oddities", kinds]).await;
 }
+
+/// Their limits of time are held only by `--scenario storms`, on a quiet machine.
+#[tokio::test(flavor = "multi_thread")]
+async fn every_promise_holds_through_a_slow_node_a_throttled_bucket_and_a_lost_zone() {
+    check(9, &["--kinds=starved-node,throttled-bucket,lost-zone"]).await;
+}

@@ -64,7 +64,12 @@ fn fails_reads(kind: FaultKind) -> bool {
             | LostDerived
     ) || matches!(
         kind,
-        StoreErrors | StoreLostReplies | StoreHangs | StoreOutage | StoreThrottles
+        StoreErrors
+            | StoreLostReplies
+            | StoreHangs
+            | StoreOutage
+            | StoreThrottles
+            | ThrottledBucket
     ) || matches!(
         kind,
         FollowerLosesBucket | IsolatedFollower | LeaderLosesBucket | SilentBucket
@@ -99,6 +104,7 @@ fn stops_a_node_or_a_spill(kind: FaultKind) -> bool {
             | RollingRestart
             | KillWorkers
             | FullBucket
+            | LostZone
     ) || matches!(
         kind,
         EmptyCache | OldCache | FullCache | ClockHours | ClockWeeks

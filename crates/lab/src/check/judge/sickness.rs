@@ -9,6 +9,7 @@ use crate::check::history::{Event, Reading, Reply, Watch};
 use crate::check::plan::FaultKind::{self, *};
 use crate::check::plan::Scenario;
 use crate::check::promise::Promise;
+use crate::check::rig::SERVERS;
 
 const UNREADY_S_MAX: f64 = 5.0;
 const INTERRUPTION_S_MAX: f64 = 4.0;
@@ -17,6 +18,10 @@ const FIRST_REFUSAL_S_MAX: f64 = 4.0;
 const REFUSAL_S_MAX: f64 = 1.0;
 /// For a node to start and join.
 const START_S_MAX: f64 = 10.0;
+/// For the others to stop waiting for a node that is slow or lost.
+const ADJUSTING_S_MAX: f64 = 10.0;
+const FAILOVER_S_MAX: f64 = 6.0;
+const THROTTLED_FAILURES_SHARE_MAX: f64 = 0.05;
 
 /// What one sickness cost, in seconds.
 #[derive(Debug, Serialize)]
@@ -30,12 +35,18 @@ pub struct Sickness {
     queries: usize,
     failed_queries: usize,
     longest_query: f64,
+    /// These two are of all nodes that run, once they have had time to adjust.
+    later_queries: usize,
+    later_failed_queries: usize,
 }
 
-/// Times are held to their limits only in the scenario that is meant for a quiet machine.
+/// Times are held to their limits only in the scenarios that are meant for a quiet machine.
 pub fn check(events: &[Event], facts: &Facts, findings: &mut Findings) -> Vec<Sickness> {
     let mut unheld = Findings::default();
-    let findings = if facts.settings.scenario == Scenario::Sickness {
+    let findings = if matches!(
+        facts.settings.scenario,
+        Scenario::Sickness | Scenario::Storms
+    ) {
         findings
     } else {
         &mut unheld
@@ -78,7 +89,12 @@ fn judge(watch: &Watch, facts: &Facts, findings: &mut Findings) -> Sickness {
             .filter(move |it| since(after).contains(&it.during.start))
     };
     let own: Vec<_> = readings(0.0).filter(|it| it.node == node).collect();
+    let later = readings(ADJUSTING_S_MAX)
+        .filter(|it| kind != LostZone || it.node != node && it.node != Reading::SEVERAL_NODES);
+    let later = Vec::from_iter(later);
     let sickness = Sickness {
+        later_queries: later.len(),
+        later_failed_queries: later.iter().filter(|it| has_failed(it)).count(),
         kind,
         unready_after: watch.unready_after[node],
         new_leader_after,
@@ -99,10 +115,10 @@ fn judge(watch: &Watch, facts: &Facts, findings: &mut Findings) -> Sickness {
         .unready_after
         .iter()
         .enumerate()
-        .filter(|(_, after)| after.is_some());
+        .filter(|(at, after)| after.is_some() && (kind != LostZone || *at < SERVERS));
     expect(
         Promise::StepsAside,
-        unready.all(|(at, _)| at == node && kind != SilentBucket),
+        unready.all(|(at, _)| at == node && !matches!(kind, SilentBucket | ThrottledBucket)),
     );
     if matches!(
         kind,
@@ -136,6 +152,24 @@ fn judge(watch: &Watch, facts: &Facts, findings: &mut Findings) -> Sickness {
                 longest_write(FIRST_REFUSAL_S_MAX) <= REFUSAL_S_MAX,
             );
         }
+        StarvedNode => expect(
+            Promise::OutlastsSlowNode,
+            within(sickness.unready_after, ADJUSTING_S_MAX)
+                && sickness.later_queries > 0
+                && sickness.later_failed_queries == 0,
+        ),
+        ThrottledBucket => expect(
+            Promise::OutlastsThrottling,
+            (sickness.later_failed_queries as f64)
+                < THROTTLED_FAILURES_SHARE_MAX * sickness.later_queries as f64
+                && sickness.no_ack_for <= INTERRUPTION_S_MAX,
+        ),
+        LostZone => expect(
+            Promise::OutlastsZone,
+            sickness.no_ack_for <= FAILOVER_S_MAX
+                && sickness.later_queries > 0
+                && sickness.later_failed_queries == 0,
+        ),
         FullBucket => {
             let late: Vec<_> = readings(START_S_MAX)
                 .filter(|it| it.during.end < during.end)

@@ -143,6 +143,7 @@ impl Strike<'_> {
             StraddlingRetries => self.straddle_retention().await?,
             KillWorkers => self.kill_workers().await,
             PauseWorkers => self.pause_workers().await,
+            StarvedNode | ThrottledBucket | LostZone => self.storm(kind).await?,
             FollowerLosesBucket | SlowFollower | IsolatedFollower | SlowLeader
             | LeaderLosesBucket | LeaderLosesPeers | SilentBucket | FullBucket => {
                 self.sicken(kind).await?

@@ -11,6 +11,7 @@ mod network;
 mod oddities;
 pub(super) mod shim;
 mod sickness;
+mod storms;
 
 use std::collections::HashSet;
 use std::path::Path;
@@ -25,6 +26,7 @@ use super::caller::{KEYS, SHIPPERS_KEYS, WATCHERS_KEY};
 use super::history::{Event, Fault, Inventory, Sample, Verification};
 use super::load::{Load, Target, Webhook, sleep};
 use super::plan::{FaultKind, Scenario};
+use crate::bench::rig::{listed, own_cores};
 use crate::cluster::{Cluster, NodeSpec, Store};
 use bucket::Bucket;
 use disk::Disk;
@@ -34,7 +36,7 @@ use shim::Shim;
 
 /// The first nodes ingest, query and may lead. The last of them has no cache, so damage cannot hide
 /// from it.
-const SERVERS: usize = 3;
+pub(super) const SERVERS: usize = 3;
 const UNCACHED: usize = SERVERS - 1;
 /// Its cache disk never stops flipping bytes.
 const ROTTING: usize = 1;
@@ -131,6 +133,10 @@ impl Rig {
             }
             if args.scenario == Scenario::Shuffles {
                 spec = spec.flag("shuffle-above", 1);
+            }
+            if args.scenario == Scenario::Storms && index < SERVERS {
+                let cores = listed(&own_cores()?);
+                spec.cpus = vec![cores[(cores.len() - 1).saturating_sub(index)]];
             }
             if args.has_tenants() {
                 spec = spec.flag("keys", keys.display());

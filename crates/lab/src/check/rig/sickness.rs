@@ -57,7 +57,7 @@ impl Strike<'_> {
         Ok(format!("node {node}"))
     }
 
-    async fn watch(&self, kind: FaultKind, node: usize) -> anyhow::Result<Watch> {
+    pub(super) async fn watch(&self, kind: FaultKind, node: usize) -> anyhow::Result<Watch> {
         let (rig, recorder) = (self.rig, &self.load.recorder);
         let began = recorder.now();
         if kind == FullBucket {
