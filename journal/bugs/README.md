@@ -318,7 +318,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN81](KN81-the-first-query-of-an-outage-waits.md) | In an outage of the bucket, a restarted node's first query takes up to 12 s to fail | partly fixed; the rest is undecidable |
 | [KN82](fixed/KN82-6m-is-six-minutes.md) | A retention of `6m` is six minutes to the API and to `serve` | fixed |
 | [KN83](fixed/KN83-a-clean-stop-logs-an-error.md) | A leader that stops cleanly may log an error, though nothing is lost | fixed |
-| [KN102](N-a-slow-registrar-is-kept.md) | A registrar that answers just in time is never replaced | open |
+| [KN102](fixed/N-a-slow-registrar-is-kept.md) | A registrar that answers just in time is never replaced | fixed |
 | [N](fixed/N-a-stale-look-up-is-a-503-at-once.md) | A node that is stale for a moment gives a 503 for a trace that it lacks | fixed |
 | [KN84](../other-stores.md) | No cloud's own storage has been used | open |
 | [KN85](../real-machines.md) | No test has lasted over an hour | open |

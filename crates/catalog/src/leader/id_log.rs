@@ -44,6 +44,8 @@ pub struct Session {
     pub has_failed: bool,
     /// Whether it has said that it cannot answer.
     pub is_stuck: bool,
+    /// Whether its node is much slower to reach than others.
+    pub is_far: bool,
     /// The first and the last of the latest series of the leader's calls to it that timed out.
     pub timeouts: Option<(Instant, Instant)>,
     process: Option<u64>,
@@ -114,6 +116,7 @@ impl IdLog {
                     heard: now,
                     has_failed: false,
                     is_stuck: false,
+                    is_far: false,
                     timeouts: None,
                     process: None,
                     received: Version(0),

@@ -4,6 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
+use itertools::Itertools;
 use stratum_dedup::{Ids, Manifest, Shard};
 use stratum_model::{Tenant, Version};
 use tokio::{
@@ -14,6 +15,7 @@ use tokio::{
 use super::{
     context::Context,
     id_log::{IdLog, NextEntry},
+    pings::{self, Pings},
     placement::Placement,
     rows,
 };
@@ -136,6 +138,32 @@ impl StoredIds {
             if host.since(now) > 4 * PLACEMENT_PERIOD {
                 sleep(2 * FOLLOW_HOLD).await;
             }
+        }
+    }
+
+    /// Marks the registrars whose nodes are slow to reach, for as long as the term lasts.
+    pub async fn keep_pinging(&self, members: impl Fn() -> Vec<NodeInfo>) {
+        let mut pings = Pings::default();
+        loop {
+            sleep(pings::PERIOD).await;
+            let owners = self.assignment().owners.into_iter();
+            let mut nodes = Vec::from_iter(owners.filter_map(|it| it.address).unique());
+            if !nodes.is_empty() {
+                let (own, members) = (&self.context.config.advertise, members().into_iter());
+                let others = members.filter(|it| !it.is_unhealthy).map(|it| it.address);
+                let others = others.filter(|it| it != own && !nodes.contains(it));
+                nodes.extend(others.take(pings::OTHERS_MAX).collect_vec());
+            }
+            pings.play_round(&self.context, nodes).await;
+            if !pings.has_slow_node() {
+                continue;
+            }
+            self.log.update(|log| {
+                for session in log.shards.iter_mut().flat_map(|it| &mut it.session) {
+                    session.is_far |=
+                        (session.owner.address.as_ref()).is_some_and(|it| pings.is_slow(it));
+                }
+            });
         }
     }
 

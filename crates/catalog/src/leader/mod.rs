@@ -20,6 +20,7 @@ mod load;
 mod log_key;
 mod membership;
 mod operation_locks;
+mod pings;
 mod placement;
 mod rederive;
 mod removals;

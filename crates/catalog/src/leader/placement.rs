@@ -33,9 +33,9 @@ impl Session {
         self.timeouts = Some((series.map_or(now, |(first, _)| first), now));
     }
 
-    /// Whether a call has timed out that was sent after another had.
+    /// Whether its pings are slow, or a call has timed out that was sent after another had.
     fn is_too_slow(&self) -> bool {
-        (self.timeouts).is_some_and(|(first, last)| last >= first + CALL_TIMEOUT)
+        self.is_far || (self.timeouts).is_some_and(|(first, last)| last >= first + CALL_TIMEOUT)
     }
 }
 

@@ -123,7 +123,10 @@ impl Leader {
     /// Appoints registrars, for as long as the term lasts.
     pub(super) async fn keep_placing(&self) {
         let members = || self.membership.lock().nodes(self.context.host.now());
-        self.ids.keep_placing(members).await;
+        futures::join!(
+            self.ids.keep_placing(members),
+            self.ids.keep_pinging(members)
+        );
     }
 
     /// When any other node was last in touch.

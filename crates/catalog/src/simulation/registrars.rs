@@ -518,8 +518,7 @@ fn a_registrar_that_polls_but_answers_nobody_in_time_is_replaced() {
 }
 
 #[test]
-#[should_panic(expected = "every write still waits for it")]
-fn known_issue_a_registrar_that_answers_just_in_time_is_kept() {
+fn a_registrar_that_answers_just_in_time_is_replaced() {
     check(|cluster| async move {
         let slow = cluster.member(REGISTRARS[0]).worker.catalog;
         let address = slow.link.context.config.advertise.clone();
