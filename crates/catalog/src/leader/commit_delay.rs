@@ -5,18 +5,20 @@
 //! quicker to wait. The wait ends when as many such senders are back as were just acknowledged, or after the
 //! time of a write, which is what missing one would cost them. The others lose nothing on the whole, since
 //! these versions are hedged.
+//!
+//! Versions are also fewer while the bucket throttles, since each takes about seven requests.
 
 use std::time::Duration;
 
 use tokio::{
     sync::mpsc,
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
-use super::intake::Prepared;
-use crate::env::Host;
+use super::{context::Context, intake::Prepared, sequencer::GROUP_OPERATIONS_MAX};
 
 const DELAY_MAX: Duration = Duration::from_millis(80);
+const PERIOD_WHEN_THROTTLED: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct CommitDelay {
@@ -24,16 +26,22 @@ pub struct CommitDelay {
     awaited: Option<(usize, Instant)>,
     /// A moving average.
     write_time: Duration,
+    last_began: Option<Instant>,
 }
 
 impl CommitDelay {
     /// Adds to a `group` that is about to be written what arrives while it waits.
     pub async fn fill(
         &self,
-        host: &dyn Host,
+        Context { host, bucket, .. }: &Context,
         group: &mut Vec<Prepared>,
         queue: &mut mpsc::Receiver<Prepared>,
     ) {
+        if let Some(last) = self.last_began.filter(|_| bucket.is_throttled()) {
+            sleep(PERIOD_WHEN_THROTTLED.saturating_sub(host.since(last))).await;
+            let room = GROUP_OPERATIONS_MAX.saturating_sub(group.len());
+            group.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(room));
+        }
         while let Some((senders, deadline)) = self.awaited
             && hedged_files(group) < senders
             && let Ok(Some(operation)) = timeout(deadline - host.now(), queue.recv()).await
@@ -49,6 +57,7 @@ impl CommitDelay {
 
     /// A group with so many such `senders` was written between these times.
     pub fn note_write(&mut self, senders: usize, began: Instant, ended: Instant) {
+        self.last_began = Some(began);
         self.write_time = (self.write_time * 7 + (ended - began).min(2 * DELAY_MAX)) / 8;
         self.awaited = (senders > 0).then(|| (senders, ended + self.write_time.min(DELAY_MAX)));
     }

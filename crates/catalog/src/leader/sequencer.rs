@@ -35,7 +35,7 @@ use crate::{
     state::{Head, Replica, Skip, State},
 };
 
-const GROUP_OPERATIONS_MAX: usize = 1024;
+pub(super) const GROUP_OPERATIONS_MAX: usize = 1024;
 /// The metadata DB retries for a long time. Past this, another node may have better luck.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -78,7 +78,7 @@ impl Sequencer {
                 _ = timeout(self.idle_time(), operations) => {}
                 () = self.ids.needs_step() => {}
             }
-            delay.fill(&*context.host, &mut group, &mut queue).await;
+            delay.fill(context, &mut group, &mut queue).await;
             let (began, senders) = (context.host.now(), hedged_files(&group));
             let _hedge =
                 (delay.should_hedge(&group, began)).then(|| context.bucket.hedge_commits());
