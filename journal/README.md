@@ -24,6 +24,7 @@ These eight, in order, explain why Stratum has its shape.
 | [catalog.md](catalog.md) | a leased leader on SlateDB, and what it was chosen over |
 | [catalog-at-scale.md](catalog-at-scale.md), [index-at-scale.md](index-at-scale.md), [full-rate.md](full-rate.md) | thirty days of catalog, fourteen of index, and the full rate on real machines |
 | [sick-nodes.md](sick-nodes.md) | takeovers in two seconds, health judged against peers, and a full bucket |
+| [slow-nodes.md](slow-nodes.md) | a query node that gets a fraction of its cores, and one prober for each peer |
 | [accidents.md](accidents.md) | why a wrong clock, an older catalog or a mistyped retention destroys nothing |
 | [lineage.md](lineage.md) | finding the live files and the stored ids without the catalog; `stratum recover` |
 | [last-commit.md](last-commit.md), [backup.md](backup.md) | telling a rolled-back commit from a crash; backing up a running store |

@@ -74,6 +74,7 @@ async fn watch_leader(link: &Link) {
             is_lease_renewed: is_lease_renewed(link),
             is_holder_out_of_reach,
             cores_to_beat: None,
+            is_busy: false,
             peers: Vec::new(),
         };
         conclude(link, &round);
@@ -120,8 +121,7 @@ async fn play_rounds(link: &Link) {
         }
         // A narrow link shows only in a large read, even once the load has left it. But queries that
         // wait for the processor are slow on any link.
-        let is_full = host.cpu_supply().is_some_and(processor::is_full);
-        is_large = doubt == Some(true) && !is_full || is_large && !is_well;
+        is_large = doubt == Some(true) && !is_busy(link) || is_large && !is_well;
         is_large &= cores_to_beat.is_none();
         let played = host.now();
         let round = play_round(link, is_large, cores_to_beat).await;
@@ -134,6 +134,11 @@ async fn play_rounds(link: &Link) {
         }
         sleep(ROUND_PERIOD.saturating_sub(host.since(began))).await;
     }
+}
+
+/// Whether this node's own work fills its processor.
+fn is_busy(link: &Link) -> bool {
+    link.is_overloaded() || (link.context.host.cpu_supply()).is_some_and(processor::is_full)
 }
 
 fn is_lease_renewed(link: &Link) -> bool {
@@ -228,6 +233,7 @@ async fn play_round(link: &Link, is_large: bool, cores_to_beat: Option<f64>) -> 
         is_lease_renewed: is_lease_renewed(link),
         is_holder_out_of_reach,
         cores_to_beat,
+        is_busy: is_busy(link),
         peers,
     }
 }

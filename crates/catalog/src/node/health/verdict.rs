@@ -34,6 +34,8 @@ pub struct Round {
     pub is_holder_out_of_reach: bool,
     /// If it lacks its cores: how many a peer must be able to get, to be better off.
     pub cores_to_beat: Option<f64>,
+    /// Whether its own work fills its processor, and so may have made the read slow.
+    pub is_busy: bool,
     /// Each that was asked, or `None` if it did not answer.
     pub peers: Vec<Option<Peer>>,
 }
@@ -77,6 +79,7 @@ impl Round {
 
     fn is_better_off(&self, peer: &Peer) -> bool {
         let is_quicker = |theirs| match self.read_time {
+            _ if self.is_busy && self.reaches_bucket => false,
             Some(own) => own > 2 * theirs + MARGIN,
             // Where all reads take about as long as their timeout, chance decides which make it.
             None => !self.reaches_bucket || theirs + 2 * MARGIN < READ_TIMEOUT,

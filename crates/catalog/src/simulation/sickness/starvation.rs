@@ -1,9 +1,11 @@
 //! Query nodes that get a fraction of their processors.
 
+use std::time::Duration;
+
 use futures::FutureExt;
 use tokio::time::sleep;
 
-use super::{expect, unhealthy_nodes, with_slow_queries};
+use super::{expect, slow_down, terms, unhealthy_nodes, with_slow_queries};
 use crate::simulation::{
     cluster::Cluster,
     scenarios::{LEADER, QUERY, STANDBY, check, seconds},
@@ -65,5 +67,26 @@ fn no_node_steps_aside_if_most_are_slow_or_it_is_only_full() {
             };
             with_slow_queries(&cluster, watch).await;
         }
+    });
+}
+
+#[test]
+fn a_leader_whose_reads_are_slow_while_it_is_overloaded_keeps_the_lead() {
+    check(10, |cluster| async move {
+        let (catalog, settled) = (cluster.member(LEADER).worker.catalog, terms(&cluster));
+        slow_down(&cluster, LEADER, Duration::from_millis(400));
+        let overload = async {
+            for _ in 0..20 {
+                catalog.note_overload();
+                sleep(seconds(1)).await;
+                assert_eq!(
+                    (unhealthy_nodes(&cluster), terms(&cluster)),
+                    (vec![], settled)
+                );
+            }
+            let has_moved = || terms(&cluster) > settled;
+            expect(seconds(20), "it hands over once it is calm", has_moved).await;
+        };
+        with_slow_queries(&cluster, overload).await;
     });
 }
