@@ -218,6 +218,25 @@ fn a_grant_is_void_once_its_registrar_or_leader_has_restarted() {
         }
         assert!(is_committed(&commit(&other, 1, of_one_shard).await));
         sleep(seconds(1)).await;
+        // A registrar that has outlived its leader may have the new one withdraw the claim first.
+        let may_be_withdrawn = restarted == Some(&[LEADER][..]);
+        let outcome = stalled.resume().await;
+        assert_eq!(
+            outcome.filter(|it| !(may_be_withdrawn && *it == Outcome::Withdrawn)),
+            None
+        );
+    });
+    // With no rival for its ids, only the restart can have made it void.
+    check(|cluster| async move {
+        let [one, other] = INGESTERS.map(|node| cluster.member(node));
+        let [own, others] = <[_; 2]>::try_from(Shard::split(&ids(0), 2)).unwrap();
+        let stalled = Stalled::after_claiming(one, 1, own).await;
+        let restarted = cluster.universe.pick(&[&[LEADER][..], &REGISTRARS]);
+        for &node in restarted.unwrap() {
+            cluster.start(node, Role::All);
+        }
+        assert!(is_committed(&commit(&other, 2, others).await));
+        sleep(seconds(1)).await;
         assert_eq!(stalled.resume().await, None);
     });
 }
