@@ -150,21 +150,12 @@ async fn win(link: &Link, elector: &mut dyn Elector, rest: Duration) -> Leadersh
 /// When the bucket returns from an outage, so does the leader, and what was heard before is void.
 async fn may_depose(link: &Link, elector: &mut dyn Elector) -> bool {
     let asked = link.context.host.now();
-    if link.is_overloaded() && !has_hung_up(link).await {
+    let has_hung_up = (link.hung_up.read(|it| *it)).is_some_and(|at| asked < at + PING_LIFETIME);
+    if link.is_overloaded() && !has_hung_up {
         return false;
     }
     let (is_lost, is_prepared) = join(is_leader_lost(link), elector.prepare()).await;
     is_lost && is_prepared && link.context.host.age(asked) < PING_LIFETIME
-}
-
-/// Whether a call to the leader fails, and is not merely late.
-async fn has_hung_up(link: &Link) -> bool {
-    let Some(leader) = link.leader_address() else {
-        return false;
-    };
-    let call = link.envelop(link.store_instance.standing(), Request::Date);
-    let reply = timeout(PING_TIMEOUT, link.context.host.call(&leader, &call));
-    matches!(reply.await, Ok(Err(_)))
 }
 
 /// Whether the leader goes on saying that it cannot write, though this node can. `since` is when it
