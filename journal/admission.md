@@ -116,3 +116,30 @@ A cure was tried: while a node's own queue is over half a second, that budget is
 | again | 87 | 83 | 96% |
 
 The control passed too, so the cure is not shown to be one. It also refuses large requests blindly sooner. It was not kept.
+
+## Quiet senders wait for the takeover
+
+Their worst ack p99 was 5 to 11 s. A p99 of one phase is its slowest few requests, which is a third of a second of sending. So it is the length of the longest stall, and the longest is the leader's death: even the backlog's p99 is that of the requests which were under way at its end.
+A small request every half second showed it, on starved cores. Acks took up to 5 s while the backlog loaded. After the kill the next leader came in 7.5 s, and acks took 8 to 16 s, and up to 10 s for eight seconds more.
+
+- An overloaded standby waits out the lease, lest it depose a leader that is only busy. **Two ways round that were tried, and removed.** Both deposed at once a leader whose connections failed, and in simulation a commit then followed within 2.3 s of a kill, where 6 s are allowed.
+  The first asked the leader again, which delayed each look at the lease by a ping's timeout: a paused leader's replacement took 6.4 s. The second went by the follower's own failures (the commit "Take a failed call to the leader for its death in an overload"), and deposed a live leader whose connections were reset.
+  What is left to try is to tell a refused connection from a reset one, or to wait for just one missed renewal after either.
+- While large flushes take over a second, small requests have batches of their own. Those have their own encoder, and their ids are too few to wait in the congestion window.
+
+| `--cores 6`, among compilers; quiet ack p99 in ms | backlog | storm | after |
+|---|--:|--:|--:|
+| `--rate 15k`, before | 2,706 | 2,520 | 1,320 |
+| with both, and the first way round the lease | 3,444 | 3,084 | 1,074 |
+| `--rate 35k`, with both | 3,573 | 3,073 | 978 |
+| before | 2,717 | 3,911 | 2,372 |
+
+**These runs show no gain,** and the target of 3 s is not shown to be met. The small requests' batches were kept, though only a test shows that they pass large ones.
+
+## Shedding by age was not built
+
+The debt is the waiting rows over the compactors' speed, which is the queue's delay, and known before any row has waited. It understates that only for compactors of under 500,000 rows a second.
+For ones of 100,000, it refuses all heavy senders at 4.5M rows. At three times their speed the oldest job has then waited 15 s, and a limit on age that kept rows under 55 s would only just have begun (computed).
+The age would also go on growing after the refusals had begun, which is the sign on which quiet senders are refused. It would help a small cluster that is only slightly overloaded.
+
+`check --scenario overload` ran once, at a load of 90, and **failed** with 16,500 of a peak of 33,100 records a second. The lead changed four times, [twice for no reason](slow-nodes.md#a-full-node-is-not-a-slow-link). That is mended, and the scenario has not been run since.

@@ -37,10 +37,33 @@ Choices that were reasoned and not measured:
 - **Three objects must be refused.** Otherwise the retries for one hot object would throttle a quiet node's every query.
 - **A 503 without `SlowDown` is an outage**, and is still reported after two seconds.
 
+## People first
+
+At 40% of its usual requests, 60% of people's queries still failed. The stand-in's counters showed where the 117 requests a second went: about 75 to commits, leases, flushes and probes of the bandwidth, none of which the budget holds.
+Panels shared the rest with people, and any GET that had waited 10 s failed its query, though that had 20.
+
+    stratum-lab bench --preset storm --incident throttled-bucket --cores 0 --rate 15k --engineers 40 --dashboards 30 --duration 80s --timeout 20s
+
+These are all the runs, one each, on a machine that was full of compilers. The bucket was throttled for 32 s. No answer was wrong, and no write was refused for overload.
+
+| | allowed a second | people's queries that failed | their p50, s | quiet ack p99, s |
+|---|--:|--:|--:|--:|
+| before | 117 | 54 of 90 (60%) | endless | 2.9 |
+| people first and until their deadlines; no probes or hedges; a second's linger | 127 | 25 of 81 (31%) | 13.9 | 2.0 |
+| that, with the window on throughout (`--window-above 0`) | 95 | **5 of 110 (4.5%)** | 9.0 | 4.1 |
+| the second row, and at most two versions a second | 110 | 27 of 74 (36%) | 13.9 | 2.4 |
+
+The second row's changes were not run one by one. Probes fell from about 25 requests a second to none, and uploads of data from about 18 to 8. Fewer versions took the catalog's requests from about 50 a second to 30, and **showed no gain for people.** That run also had the admission of queries, which the others lacked.
+
+**The target of 5% is missed at the defaults.** In the last run people's queries took 14 GETs each and got 29 a second in all, so 40 people must wait 14 s on average (computed), and the order of the queue cannot change that.
+So small a store spends most of its allowance on writing and merging. Its window also began in the middle of the fault, and one node's queue was often ten times another's. In `check --scenario storms`, 7 of 188 queries failed; with keys and tenants and seed 9, 45 of 274.
+
+The window's follower ranks with people, since those wait for its blocks. Ranking by the number of GETs was turned down by reasoning: people with cheap queries would come back sooner, and the others would all time out.
+
 ## Not done
 
 - PUTs are retried patiently but not paced, so a limit below what ingest alone needs is still asked for more than it serves.
 - The catalog goes first only in that it never waits. Its client retries three times, quickly, and the bucket can refuse it like anyone else.
-- A light query that needs the very bytes that a heavy one is waiting for shares that GET, and its place in the queue.
+- A light query that needs the very bytes that a heavy one is waiting for shares that GET, and its place in the queue. One that a panel began does move up.
 - Nodes do not tell each other what they wait for, so one node's light query does not pass another's heavy one.
-- Merges queue as light queries do.
+- Merges queue as light queries do, and a compactor gets as large a share as a query node.

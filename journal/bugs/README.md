@@ -29,6 +29,7 @@ Found on release 0.3, or while its bugs were fixed. VA are of kinds that people 
 | [KN125](../following-through-races.md) | The follower doubles a generation that it first sees in the middle of a rotation | fixed, with six more races |
 | [N](../alerts-after-a-kill.md#a-wait-that-an-overload-interrupts) | An edit in an overload loses an alert that was waiting for `for` | fixed; caused by a fix |
 | [KN126](../alerts-after-a-kill.md#kn126-a-lost-receipt) | After a kill, Alertmanager can resolve an alert six minutes late | fixed; caused by a fix |
+| [KN127](../throttling.md#people-first) | In a throttled bucket, up to a third of people's queries in a small store time out | open |
 | [N](../testing-redesigns.md#what-broke) | A double click on Save overrules a conflict | fixed; caused by a fix |
 | [N](../testing-redesigns.md#what-broke) | A 64-bit trace id misses logs that mention it with 32 digits | fixed |
 | [VA1](../web-ui-in-an-incident.md) | Services hides a total outage among child spans | fixed; spans of one kind are counted together, and marked |

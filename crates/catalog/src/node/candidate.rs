@@ -5,8 +5,7 @@
 //! A node that has lost its leader pings it again, itself and through a few peers, as in SWIM. If
 //! none of them gets an answer it takes the lease at once. If one does, or no peer can be asked,
 //! the fault may be its own, and it waits for the lease to stop changing. So it does in an
-//! overload, which makes every ping late and which a takeover would only make worse,
-//! unless the leader's connections are refused or broken.
+//! overload, which makes every ping late and which a takeover would only make worse.
 
 use std::{sync::Arc, time::Duration};
 
@@ -150,8 +149,7 @@ async fn win(link: &Link, elector: &mut dyn Elector, rest: Duration) -> Leadersh
 /// When the bucket returns from an outage, so does the leader, and what was heard before is void.
 async fn may_depose(link: &Link, elector: &mut dyn Elector) -> bool {
     let asked = link.context.host.now();
-    let has_hung_up = (link.hung_up.read(|it| *it)).is_some_and(|at| asked < at + PING_LIFETIME);
-    if link.is_overloaded() && !has_hung_up {
+    if link.is_overloaded() {
         return false;
     }
     let (is_lost, is_prepared) = join(is_leader_lost(link), elector.prepare()).await;

@@ -74,8 +74,6 @@ pub struct Link {
     pub health: Watched<Health>,
     /// When this node last refused a write for want of processor.
     pub overloaded: Watched<Option<Instant>>,
-    /// When a call to the leader last failed, and was not merely late.
-    pub(super) hung_up: Watched<Option<Instant>>,
     /// When this node was last asked whether it is fit for work.
     pub readiness_asked: Watched<Option<Instant>>,
     /// Set to have this node give up the lead once, if it has it and another could take it.
@@ -112,7 +110,6 @@ impl Link {
             renewals_seen: Watched::default(),
             health: Watched::default(),
             overloaded: Watched::default(),
-            hung_up: Watched::default(),
             readiness_asked: Watched::default(),
             is_leaving: Watched::default(),
             names: Names::default(),
@@ -367,17 +364,14 @@ impl Link {
             match target {
                 Target::Unknown => Err(CatalogError::unavailable("no leader is known")),
                 Target::Opening => Ok(Reply::NotLeader),
-                Target::Peer(address) => match self.context.host.call(&address, &call).await {
-                    Ok(Reply::Elsewhere(token)) => {
+                Target::Peer(address) => match self.context.host.call(&address, &call).await? {
+                    Reply::Elsewhere(token) => {
                         self.store_instance.question(&address, token);
                         Err(CatalogError::Unavailable(format!(
                             "the leader at {address} has not been shown to use this copy of the store"
                         )))
                     }
-                    reply => reply.inspect_err(|_| {
-                        self.hung_up
-                            .update(|it| *it = Some(self.context.host.now()))
-                    }),
+                    reply => Ok(reply),
                 },
                 Target::Local(leader) => {
                     Ok(leader.answer(known, call.request, async { None }).await)

@@ -128,25 +128,6 @@ async fn expect_commit(cluster: &Cluster, limit: Duration, fault: impl FnOnce())
 }
 
 #[test]
-fn an_overload_delays_the_replacement_of_a_late_leader_but_not_of_a_dead_one() {
-    check(50, |cluster| async move {
-        let (leader, standby) = (cluster.member(LEADER), cluster.member(STANDBY));
-        let settled = terms(&cluster);
-        standby.worker.catalog.note_overload();
-        cluster.universe.network.lock().slow_link_to = Some((LEADER.to_string(), seconds(2)));
-        sleep(seconds(4)).await;
-        cluster.universe.network.lock().slow_link_to = None;
-        standby.worker.catalog.note_overload();
-        sleep(seconds(3)).await;
-        assert_eq!(terms(&cluster), settled);
-
-        standby.worker.catalog.note_overload();
-        let limit = Duration::from_millis(2300);
-        expect_commit(&cluster, limit, || leader.process.kill()).await;
-    });
-}
-
-#[test]
 fn a_dead_leader_is_replaced_in_about_two_seconds() {
     check(50, |cluster| async move {
         // Every simulated request may take twice the usual time.
