@@ -70,3 +70,8 @@ Processor time for a log with five attributes and a real line of 114 bytes in wh
 
 **Not measured:** the whole write. Sealing adds about three SipHashes to each record, some 60 ns (computed), and the registrars are asked about twice as many ids. A record in which something is masked is built twice and hashed twice more, which we guess at 4 µs.
 A tenant that has never masked anything pays one test for each record.
+
+## Muting
+
+A mute is another of a tenant's write rules, and reaches nodes the same way. It is not enforced at the commit, since a log that slips through does no harm. A muted log is a rejected record like one that is too old, so the rule for retries needed nothing new.
+It is judged before any id is asked about. So the retry of a stored log without a time is counted as rejected while the mute lasts. To acknowledge it would take an id and a look-up for each log of the very flood that is being shed.

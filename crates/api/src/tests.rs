@@ -3,6 +3,7 @@
 mod audit;
 mod bounds;
 mod clients;
+mod mutes;
 mod reruns;
 mod search;
 

@@ -90,7 +90,7 @@ pub use recover::{
 };
 pub use settings::Settings;
 pub use state::{
-    Fingerprint, Level, Partition, Revision, RuleChange, Snapshot, TenantRules, Totals,
+    Fingerprint, Level, Mute, Partition, Revision, RuleChange, Snapshot, TenantRules, Totals,
 };
 pub use strain::{CompactionDebt, CompactorLoad, LIVE_AGE_MAX, ServiceNote, Trouble};
 pub use stratum_dedup::{Ids, StoredRowIds};

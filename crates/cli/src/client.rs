@@ -66,6 +66,7 @@ pub struct Client {
     is_forwarder: bool,
     /// Whether the last answer was stale, so that a run of them gets one warning.
     was_stale: Arc<AtomicBool>,
+    has_told_mutes: Arc<AtomicBool>,
     has_told_start: Arc<AtomicBool>,
     has_told_reach: Arc<AtomicBool>,
 }
@@ -93,6 +94,8 @@ struct Line {
     related: Option<Reach>,
     #[serde(default)]
     starts_late: bool,
+    #[serde(default)]
+    muted: Vec<Value>,
     progress: Option<f64>,
     /// Of a failure.
     status: Option<u16>,
@@ -140,6 +143,7 @@ impl Connection {
             url,
             key: self.key.clone(),
             was_stale: Arc::default(),
+            has_told_mutes: Arc::default(),
             has_told_start: Arc::default(),
             has_told_reach: Arc::default(),
         })
@@ -225,6 +229,11 @@ impl Client {
             true => Ok(()),
             false => Err(self.not_stratum("it did not confirm the change")),
         }
+    }
+
+    pub async fn delete(&self, path: &str) -> Result<()> {
+        let request = self.request(Method::DELETE, path, TIMEOUT_DEFAULT);
+        self.send(request, "").await.map(drop)
     }
 
     pub async fn post<T: DeserializeOwned>(
@@ -452,6 +461,15 @@ impl Client {
     }
 
     fn note_reach(&self, answer: Line) {
+        if !answer.muted.is_empty() && !self.has_told_mutes.swap(true, Relaxed) {
+            for mute in &answer.muted {
+                let [service, from, until] =
+                    ["service", "from", "until"].map(|it| mute[it].as_str().unwrap_or_default());
+                warn(inert(&format!(
+                    "{service} was muted from {from} until {until}, so some of its logs may be missing"
+                )));
+            }
+        }
         if answer.starts_late && !self.has_told_start.swap(true, Relaxed) {
             warn("the search names a time before --since, and earlier rows are left out");
         }

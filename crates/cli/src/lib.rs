@@ -17,6 +17,7 @@ pub mod client;
 pub mod failure;
 mod login;
 mod mask;
+mod mute;
 pub mod output;
 mod patterns;
 mod preview;
@@ -68,6 +69,8 @@ pub enum Command {
     Usage(usage::Args),
     /// Shows or changes what is masked in records before they are stored, such as: stratum mask --cards
     Mask(mask::Args),
+    /// Rejects a service's logs for a while, such as: stratum mute cart --level info --for 1h
+    Mute(mute::Args),
 }
 
 impl Command {
@@ -94,6 +97,7 @@ impl Command {
             Self::Purge(args) => purge::run(args).await,
             Self::Usage(args) => usage::run(args).await,
             Self::Mask(args) => mask::run(args).await,
+            Self::Mute(args) => mute::run(args).await,
             Self::Apply(args) => apply::run(args).await,
             Self::Login(args) => login::login(args).await,
             Self::Logout(connection) => login::logout(connection).await,

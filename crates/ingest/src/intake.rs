@@ -1,7 +1,7 @@
 //! Turns one request's records into rows: decides which can be stored, and charges their memory as
 //! they come.
 
-use std::sync::Arc;
+use std::{cell::OnceCell, sync::Arc};
 
 use stratum_catalog::{Clock, ExpiredOnArrival, TenantRules};
 use stratum_dedup::{Findings, Fingerprinter, Identity, IdentityBuilder, TooManyIds, line_name};
@@ -57,6 +57,8 @@ pub struct Intake {
     is_allowed: Option<ServiceTest>,
     /// What that says of the current resource.
     is_resource_allowed: Option<bool>,
+    /// That of the current resource's rows, once a mute has needed it.
+    service: OnceCell<String>,
     rejects_forbidden_singly: bool,
     /// The first that was rejected so.
     forbidden_service: Option<String>,
@@ -134,6 +136,7 @@ impl Intake {
             sender: None,
             is_allowed: None,
             is_resource_allowed: None,
+            service: OnceCell::new(),
             rejects_forbidden_singly: true,
             forbidden_service: None,
             parts: Vec::new(),
@@ -256,7 +259,7 @@ impl Intake {
 
     /// Must come before a rewritten log whose row has another resource than the last.
     pub fn change_resource_of_rows(&mut self) {
-        self.is_resource_allowed = None;
+        (self.is_resource_allowed, self.service) = (None, OnceCell::new());
         (self.builder_has_resource, self.builder_has_scope) = (false, false);
     }
 
@@ -332,7 +335,30 @@ impl Intake {
         self.unstamped_logs += Nanos::from(stated.is_none());
         self.pace.count(observed.unwrap_or(time));
         let level = || Level::of(log.severity_number, &log.severity_text).or(parsed_level);
-        Ok((time, self.judge_record(origin, time, level)?))
+        let verdict = self.judge_record(origin, time, level)?;
+        Ok((
+            time,
+            verdict.and_then(|()| self.judge_by_mutes(origin, stated, level)),
+        ))
+    }
+
+    /// Counts a rejection. A log that has `stated` no time is judged by its arrival.
+    fn judge_by_mutes(
+        &mut self,
+        origin: &Origin,
+        stated: Option<Nanos>,
+        level: impl Fn() -> Option<Level>,
+    ) -> Verdict {
+        let mut mutes = self.rules.mutes.iter().filter(|it| {
+            it.is_in_force(self.clock.now)
+                && stated.is_none_or(|time| it.times.contains(time))
+                && it.covers_level(level())
+        });
+        if !mutes.any(|it| it.service == *self.service.get_or_init(|| self.service_of(origin))) {
+            return Ok(());
+        }
+        self.reject(Rejection::Muted);
+        Err(Rejection::Muted)
     }
 
     pub fn push_span(&mut self, origin: &Origin, span: &Span) -> Result<(), WriteError> {

@@ -18,10 +18,12 @@ pub enum Rejection {
     Forbidden,
     /// It was stored before, and a retention rule may have dropped it. Storing it again could double it, or undo a purge.
     Dropped,
+    /// An admin has its service's logs of that level rejected for a while.
+    Muted,
 }
 
 impl Rejection {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::TooOld,
         Self::TooNew,
         Self::TooLarge,
@@ -31,6 +33,7 @@ impl Rejection {
         Self::AmongDropped,
         Self::Forbidden,
         Self::Dropped,
+        Self::Muted,
     ];
 
     pub fn reason(self) -> &'static str {
@@ -39,6 +42,7 @@ impl Rejection {
             Self::AmongDropped => "older than records that a shorter retention dropped for good",
             Self::Dropped => "sent before, and now older than a retention rule has kept",
             Self::Forbidden => "of a service that the key may not write",
+            Self::Muted => "of a service that is muted",
             Self::TooNew => "over a day in the future",
             Self::TooLarge => "over 1 MiB in size",
             Self::InvalidIds => "without valid trace and span ids",

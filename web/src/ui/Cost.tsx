@@ -50,11 +50,17 @@ export function SoFar({ preview }: { preview?: { progress: number } }) {
 }
 
 /** What can be amiss with an answer. */
-export type Flaws = Partial<Pick<Answer, "partial" | "stale" | "isRenewed" | "ends_early" | "starts_late">>;
+export type Flaws = Partial<Pick<Answer, "partial" | "stale" | "isRenewed" | "ends_early" | "starts_late" | "muted">>;
 
 export function Caveats({ answers }: { answers: (Flaws | undefined)[] }) {
+  const muted = new Set(answers.flatMap((answer) => answer?.muted ?? []).map((mute) => mute.service));
   return (
     <>
+      {muted.size > 0 && (
+        <p className="aside" role="note">
+          Logs may be missing, since these services were muted within this range: {[...muted].join(", ")}.
+        </p>
+      )}
       {answers.some((answer) => answer?.isRenewed) && (
         <p className="aside" role="note">
           The snapshot has expired. These are the same times as they are stored now, with any records that arrived

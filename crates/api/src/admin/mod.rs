@@ -1,6 +1,7 @@
-//! What operators ask of a node: readiness, metrics, status, `retention`, `masking`, `purges` and `usage`.
+//! What operators ask of a node: readiness, metrics, status, `retention`, `masking`, `mutes`, `purges` and `usage`.
 
 mod masking;
+mod mutes;
 mod purges;
 mod retention;
 mod usage;
@@ -28,10 +29,12 @@ pub fn routes(router: DescribedRouter) -> DescribedRouter {
     let public = Policy::json(Kind::Public);
     let scrape = Policy::json(Kind::Control(&[Metrics, Admin]));
     let look = Policy::json(Kind::Control(&[Read, Admin]));
-    usage::routes(purges::routes(masking::routes(retention::routes(router))))
-        .route(Method::GET, "/api/v1/status", look, status, about_status)
-        .route(Method::GET, "/ready", public, ready, about_ready)
-        .route(Method::GET, "/metrics", scrape, metrics, about_metrics)
+    usage::routes(purges::routes(masking::routes(mutes::routes(
+        retention::routes(router),
+    ))))
+    .route(Method::GET, "/api/v1/status", look, status, about_status)
+    .route(Method::GET, "/ready", public, ready, about_ready)
+    .route(Method::GET, "/metrics", scrape, metrics, about_metrics)
 }
 
 async fn ready(State(node): State<AppState>) -> Result<&'static str, Failure> {

@@ -11,6 +11,10 @@ use std::sync::Arc;
 use stratum_model::{Masking, Tenant, Version};
 use stratum_wire::{message, oneof};
 
+use super::Mute;
+
+/// Of one tenant, the last so many to end are kept. More than that are never in force.
+const MUTES_MAX: usize = 64;
 /// Of all tenants together, since every version writes them twice.
 const BYTES_MAX: usize = 128 << 10;
 
@@ -30,15 +34,19 @@ pub struct TenantRules {
     pub masking: Masking,
     /// The version in which that last changed. It is 0 only if the tenant has never masked anything.
     pub masking_since: Version,
+    /// In the order of their ends.
+    pub mutes: Vec<Mute>,
 }
-message!(TenantRules { 1 masking, 2 masking_since });
+message!(TenantRules { 1 masking, 2 masking_since, 3 mutes });
 
 /// A change of one tenant's rules.
 #[derive(Clone, Debug)]
 pub enum RuleChange {
     SetMasking(Masking),
+    /// In place of any that has its id.
+    PutMute(Mute),
 }
-oneof!(RuleChange { 1 SetMasking(masking) });
+oneof!(RuleChange { 1 SetMasking(masking), 2 PutMute(mute) });
 
 impl WriteRules {
     pub fn of(&self, tenant: &Tenant) -> Arc<TenantRules> {
@@ -61,6 +69,14 @@ impl WriteRules {
             RuleChange::SetMasking(masking) => {
                 (rules.masking, rules.masking_since) = (masking.clone(), version);
             }
+            RuleChange::PutMute(mute) => {
+                rules.mutes.retain(|it| it.id != mute.id);
+                rules.mutes.push(mute.clone());
+                rules.mutes.sort_by_key(|it| (it.times.max, it.id));
+                rules
+                    .mutes
+                    .drain(..rules.mutes.len().saturating_sub(MUTES_MAX));
+            }
         }
         if rules == *before {
             return true;
@@ -71,11 +87,24 @@ impl WriteRules {
             Ok(at) => changed.tenants[at].1 = rules.into(),
             Err(at) => changed.tenants.insert(at, (tenant.clone(), rules.into())),
         }
-        let fits = stratum_wire::encode(&changed).len() <= BYTES_MAX;
-        if fits {
-            *self = changed;
+        while stratum_wire::encode(&changed).len() > BYTES_MAX {
+            if changed.forget_a_mute().is_none() {
+                return false;
+            }
         }
-        fits
+        *self = changed;
+        true
+    }
+
+    /// The first to have ended, of any tenant. The last to begin tells a time that has passed.
+    fn forget_a_mute(&mut self) -> Option<()> {
+        let all = self.tenants.iter().flat_map(|it| &it.1.mutes);
+        let past = all.map(|it| it.times.min).max()?;
+        let with_ended = (self.tenants.iter_mut())
+            .filter(|it| it.1.mutes.first().is_some_and(|it| !it.is_in_force(past)));
+        let (_, rules) = with_ended.min_by_key(|it| it.1.mutes[0].times.max)?;
+        Arc::make_mut(rules).mutes.remove(0);
+        Some(())
     }
 
     fn place_of(&self, tenant: &Tenant) -> Result<usize, usize> {

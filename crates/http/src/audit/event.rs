@@ -32,7 +32,7 @@ pub const LOOK: &str = "look";
 /// The longest search fits.
 pub const TEXT_BYTES_MAX: usize = 40 << 10;
 /// The members of a body that say what is asked or set.
-const TELLING: [&str; 9] = [
+const TELLING: [&str; 12] = [
     "query",
     "filters",
     "sql",
@@ -41,6 +41,9 @@ const TELLING: [&str; 9] = [
     "trace_id",
     "text",
     "retention",
+    "service",
+    "level",
+    "for",
     "rules",
 ];
 

@@ -60,6 +60,9 @@ pub struct SearchReply<T> {
     /// Only if the query names a time before `from`, and so the range leaves out some that it asks for.
     #[serde(skip_serializing_if = "Option::is_none")]
     starts_late: Option<bool>,
+    /// Only if a mute may have rejected logs that it would have found.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    muted: Vec<super::muted::Muted>,
     /// Only if the query has `in_trace:` or `under:`. They saw no span that starts outside these times.
     #[serde(skip_serializing_if = "Option::is_none")]
     related: Option<Related>,
@@ -128,6 +131,7 @@ pub struct SearchContext {
     pub is_rounded: bool,
     ends_early: bool,
     starts_late: bool,
+    pub(super) muted: Vec<super::muted::Muted>,
     /// Set by the first scan, if not before.
     pub snapshot: Option<SnapshotNumber>,
     /// Leaves out the rows that were stored by this version.
@@ -180,6 +184,7 @@ impl SearchContext {
             is_rounded: start.is_rounded,
             ends_early: start.ends_early,
             starts_late: start.starts_late,
+            muted: Vec::new(),
             snapshot: start.snapshot,
             arrived_after: None,
             is_preliminary: false,
@@ -496,6 +501,7 @@ impl SearchContext {
             to: self.times.max.checked_add(1).map(format_time),
             ends_early: self.ends_early.then_some(true),
             starts_late: self.starts_late.then_some(true),
+            muted: self.muted.clone(),
             related: self.search.has_relations().then(|| Related {
                 from: format_time(self.reach.min.max(0)),
                 to: self.reach.max.checked_add(1).map(format_time),

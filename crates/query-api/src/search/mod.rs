@@ -6,6 +6,7 @@ mod counts;
 mod for_rules;
 mod hints;
 mod history;
+mod muted;
 mod patterns;
 pub mod range;
 mod relations;

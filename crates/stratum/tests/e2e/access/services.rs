@@ -108,6 +108,8 @@ fn duty(method: &str, path: &str) -> Duty {
             | "/{index}/_bulk"
             | "/elasticsearch/{index}/_bulk",
         ) => Duty::Refuses,
+        ("get", "mutes") => Duty::Answers,
+        (_, "mutes" | "mutes/{id}") => Duty::Refuses,
         ("put", "retention") | ("get", "/metrics") | ("post", "audit/fingerprints") => {
             Duty::Refuses
         }

@@ -37,6 +37,8 @@ for path, method, operation in operations:
     examples = {parameter["name"]: parameter["example"] for parameter in operation["parameters"] if "example" in parameter}
     if path == "/api/v1/purges/{id}":
         examples["id"] = requests.post(f"{url}/api/v1/purges", json={"query": "nowhere"}).json()["id"]
+    if path == "/api/v1/mutes/{id}":
+        examples["id"] = requests.post(f"{url}/api/v1/mutes", json={"service": "nowhere", "for": "1h"}).json()["id"]
     media_type, body = next(iter(operation.get("requestBody", {"content": {JSON: {}}})["content"].items()))
     if body:
         Draft202012Validator(body["schema"]).validate(body["example"])

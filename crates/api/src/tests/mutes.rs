@@ -1,0 +1,102 @@
+//! Muting a service.
+
+use super::*;
+
+async fn call(node: &AppState, route: &str, body: Json) -> (u16, Json) {
+    let reply = send(node, route, &[JSON], body.to_string()).await;
+    (reply.status, reply.json())
+}
+
+/// How many of the `lines` are rejected, under this `key`.
+async fn rejected(node: &AppState, key: &'static str, lines: &[Json]) -> Json {
+    let body = String::from_iter(lines.iter().map(|it| format!("{it}\n")));
+    let reply = send(
+        node,
+        "POST /api/v1/lines",
+        &[("idempotency-key", key)],
+        body,
+    )
+    .await;
+    reply.json()["rejected"].take()
+}
+
+#[tokio::test]
+async fn a_mute_rejects_only_its_logs_is_shown_and_lets_their_retry_in_once_it_is_over() {
+    let node = ready_node().await;
+    let earlier = stratum_search::format_time(
+        node.catalog().unwrap().clock().unwrap().now - stratum_model::MINUTE,
+    );
+    let mute = json!({ "service": "cart", "level": "info", "for": "1h" });
+    let (status, mute) = call(&node, "POST /api/v1/mutes", mute).await;
+    assert_eq!(status, 200, "{mute}");
+    let log =
+        |service: &str, level: &str| json!({ "service": service, "level": level, "msg": "up" });
+    let lines = [
+        log("cart", "debug"),
+        log("cart", "info"),
+        log("cart", "warn"),
+        log("shop", "info"),
+        json!({ "service": "cart", "msg": "no level" }),
+        json!({ "service": "cart", "level": "info", "msg": "late", "time": earlier }),
+    ];
+    for _ in 0..2 {
+        assert_eq!(rejected(&node, "a", &lines).await, 2);
+        assert_eq!(rows(&node, "SELECT count(*) FROM logs").await, json!([[4]]));
+    }
+    let listed = async || send(&node, "GET /api/v1/mutes", &[], "").await.json()["mutes"].take();
+    assert_eq!(listed().await, json!([mute]));
+
+    let lift = format!("DELETE /api/v1/mutes/{}", mute["id"].as_str().unwrap());
+    assert_eq!(send(&node, &lift, &[], "").await.status, 200);
+    assert_eq!(listed().await, json!([]));
+    assert_eq!(rejected(&node, "a", &lines).await, 0);
+    assert_eq!(rows(&node, "SELECT count(*) FROM logs").await, json!([[6]]));
+    for (search, is_thinned) in [
+        (json!({ "query": "up" }), true),
+        (json!({ "query": "service:cart level:debug up" }), true),
+        (json!({ "query": "service:shop up" }), false),
+        (json!({ "query": "level:error" }), false),
+        (json!({ "signal": "spans" }), false),
+        (json!({ "to": earlier }), false),
+    ] {
+        let (_, answer) = call(&node, "POST /api/v1/search", search.clone()).await;
+        assert_eq!(
+            answer["muted"][0]["service"] == "cart",
+            is_thinned,
+            "{search} {answer}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_mute_is_checked_and_ends_by_itself() {
+    let node = ready_node().await;
+    for wrong in [
+        json!({ "service": "cart" }),
+        json!({ "service": "cart", "for": "8d" }),
+        json!({ "service": "*", "for": "1h" }),
+        json!({ "service": "cart", "for": "1h", "level": "loud" }),
+        json!({ "service": "cart", "for": "1h", "levels": "info" }),
+    ] {
+        assert_eq!(call(&node, "POST /api/v1/mutes", wrong).await.0, 400);
+    }
+    assert_eq!(
+        call(
+            &node,
+            "POST /api/v1/mutes",
+            json!({ "service": "cart", "for": "1s" })
+        )
+        .await
+        .0,
+        200
+    );
+    let is_stored = async {
+        while rejected(&node, "a", &[json!({ "service": "cart", "msg": "up" })]).await != 0 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_mins(4), is_stored)
+        .await
+        .unwrap();
+    assert_eq!(rows(&node, "SELECT count(*) FROM logs").await, json!([[1]]));
+}
