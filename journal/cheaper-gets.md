@@ -25,7 +25,7 @@ So a request costs half, and a megabyte 0.8 ms in place of 1.0 (c). That should 
 | A presigned URL for each object | Not built. A search for traces reads a thousand objects once each |
 | **Write and read the usual GET ourselves** (`store/src/direct/`) | Chosen. It judges only a sound 206 and a request to slow down. Anything else is sent again by the general client, so errors keep their one meaning |
 
-It costs about 450 lines, and a second way to send a GET. GCS, Azure, proxies and unsigned requests get none of the gain. A test compares its signature with the general client's, but **no bucket that checks signatures has seen it.** One that refused it would cost each node a round of repeated GETs a minute, and no answer.
+It costs about 600 lines, and a second way to send a GET. GCS, Azure, proxies and unsigned requests get none of the gain. A test compares its signature with the general client's, but **no bucket that checks signatures has seen it.** One that refused it would cost each node a round of repeated GETs a minute, and no answer.
 
 **What is left (m).** Of a small GET, a third is the kernel, and half of that is waking threads, which a full node does less. Of a large one, the checksum is 25%, our copy 20% and the kernel's 16%.
 The checksum is built for SSE2. `twox-hash` chooses AVX2 at run time, and should save a tenth (g). Reading a large extent straight into its buffer should save about as much (g). Neither was built.
