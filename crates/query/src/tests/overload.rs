@@ -22,8 +22,8 @@ const REFRESH: Duration = Duration::from_secs(30);
 const ROUND_TRIP: Duration = Duration::from_millis(30);
 const ROUNDS: u32 = 3;
 const STEP: Duration = Duration::from_millis(2);
-/// Those of a node with 2 GiB.
-const PLACES: usize = 146;
+/// Those of a pool of 512 MiB, and of one of 2 GiB.
+const PLACES: [usize; 2] = [146, 585];
 
 struct Node {
     admission: Admission,
@@ -130,11 +130,11 @@ impl Node {
     }
 }
 
-/// Each ten people take 0.08 of the core, and each ten dashboards 0.03.
+/// Odd seeds have more places. Each ten people take 0.08 of the core, and each ten dashboards 0.03.
 async fn run(seed: u64, people: usize, dashboards: usize) -> Record {
     let scheduler = CpuScheduler::new(1, Duration::MAX, None, Governor::unlimited());
     let node = Arc::new(Node {
-        admission: Admission::new(scheduler, PLACES),
+        admission: Admission::new(scheduler, PLACES[seed as usize % 2]),
         end: Instant::now() + RUN,
         record: Mutex::default(),
     });
