@@ -7,7 +7,7 @@ use stratum_format::{Column, Fixed};
 use stratum_model::{MINUTE, Nanos};
 use stratum_summary::Phrase;
 
-use crate::{Condition, Pattern, Predicate, ScanRequest, Share};
+use crate::{Condition, Output, Pattern, Predicate, ScanRequest, Share};
 
 /// The newest rows are mostly in memory. Where they are not, everyday queries must read them.
 const SHORT_RANGE: Nanos = 2 * MINUTE;
@@ -17,11 +17,24 @@ const SHORT_RANGE: Nanos = 2 * MINUTE;
 pub fn is_scan(request: &ScanRequest, condition: &Condition, share: Share) -> bool {
     let is_page = request.first_by_time().is_some() || request.slowest().is_some();
     let is_led_to = match share {
-        Share::All | Share::Instead(..) => is_page && !seeks_uncounted_text(&request.predicate),
-        _ => true,
+        Share::Besides(..) | Share::BesidesBoth(..) => true,
+        _ if seeks_uncounted_text(&request.predicate) => false,
+        Share::All => is_page,
+        Share::Instead(..) => is_page || counts_one_term(request),
     };
     let times = request.times.intersection(condition.times());
     !is_led_to && !condition.names_ids() && times.max.saturating_sub(times.min) > SHORT_RANGE
+}
+
+/// Summaries answer such a request but for their gaps, so the rows that it reads in their place are few.
+fn counts_one_term(request: &ScanRequest) -> bool {
+    let labels = [Fixed::Time, Fixed::Service, Fixed::severity(request.signal)].map(Column::Fixed);
+    let is_term = |test: &&Predicate| test.columns().any(|it| !labels.contains(&it));
+    let Output::Groups { keys, .. } = &request.output else {
+        return false;
+    };
+    request.predicate.conjuncts().iter().filter(is_term).count() <= 1
+        && (keys.iter().flat_map(|it| it.columns())).all(|it| labels.contains(&it))
 }
 
 /// Whether it searches bodies for something of which summaries have no counts.
@@ -41,7 +54,7 @@ mod tests {
     use stratum_model::{DAY, SECOND, Signal, TimeRange};
 
     use super::*;
-    use crate::{Counter, Measure, Output, SortKey};
+    use crate::{Counter, Measure, SortKey};
 
     fn lane(output: Output, tests: &[&Predicate], length: Nanos, share: Share) -> bool {
         let predicate = Predicate::all(tests.iter().map(|&it| it.clone()));
@@ -77,6 +90,7 @@ mod tests {
         };
         let [besides, instead] =
             [Share::Besides, Share::Instead].map(|it| it(Counter::Summaries, TimeRange::ALL));
+        let two_words = [word, &body(Pattern::Tokens("card".into()))];
         let (in_cart, in_trace) = ([regex, cart], [regex, trace]);
         let (regex, word, number) = ([regex], [word], [number]);
 
@@ -86,6 +100,9 @@ mod tests {
         assert!(!count(&in_trace, DAY, Share::All));
         assert!(!count(&word, DAY, besides));
         assert!(count(&number, DAY, instead));
+        assert!(!count(&word, DAY, instead) && count(&two_words, DAY, instead));
+        let (keys, measures) = (vec![Fixed::TraceId.into()], vec![Measure::CountRows]);
+        assert!(lane(Output::Groups { keys, measures }, &word, DAY, instead));
         assert!(!page(&word));
         assert!(page(&regex) && page(&number));
     }
