@@ -63,6 +63,7 @@ pub(crate) struct Stopwatch<'a> {
     started: Instant,
     tenant: &'a Tenant,
     kind: &'static str,
+    class: Class,
     sql: Option<&'a str>,
     query: Mutex<Option<Arc<Execution>>>,
     pub waits: Arc<Waits>,
@@ -74,7 +75,7 @@ impl<'a> Stopwatch<'a> {
         request: Arc<RequestLog>,
         threshold: Duration,
         tenant: &'a Tenant,
-        kind: &'static str,
+        (kind, class): (&'static str, Class),
         sql: Option<&'a str>,
     ) -> Self {
         Self {
@@ -83,6 +84,7 @@ impl<'a> Stopwatch<'a> {
             started: Instant::now(),
             tenant,
             kind,
+            class,
             sql,
             query: Mutex::default(),
             waits: Arc::default(),
@@ -116,7 +118,7 @@ impl<'a> Stopwatch<'a> {
         let stats = query.map(|it| it.stats(elapsed)).unwrap_or_default();
         let on_peers = query.map(|it| it.on_peers.lock().clone());
         let on_peers = on_peers.filter(|it| !it.cpu.is_zero());
-        let is_background = query.is_some_and(|it| it.account.class() == Class::Background);
+        let is_background = self.class == Class::Background;
         let is_large = query.is_some_and(|it| it.account.is_large());
         let steps = query.map(|it| it.steps().to_string());
         Box::new(move |request, request_time| {

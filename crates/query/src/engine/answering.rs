@@ -135,7 +135,13 @@ impl Engine {
         let is_sql = matches!(terms.kind, "search" | "sql" | "sql_stream");
         let sql = is_sql.then_some(terms.text.as_str());
         let log = self.1.log.clone().unwrap_or_else(RequestLog::begin);
-        let stopwatch = Stopwatch::start(log, self.0.slow_query, tenant, terms.kind, sql);
+        let stopwatch = Stopwatch::start(
+            log,
+            self.0.slow_query,
+            tenant,
+            (terms.kind, self.1.class),
+            sql,
+        );
         let query = Admitted {
             engine: self,
             tenant,
