@@ -121,6 +121,7 @@ These eight, in order, explain why Stratum has its shape.
 | [isolation.md](isolation.md), [shared-searches.md](shared-searches.md) | what scans and bursts take from small queries; equal searches share a run |
 | [standing-results.md](standing-results.md), [scan-lane.md](scan-lane.md) | a repeated request is topped up at its home; a scan is known by its plan |
 | [what-is-left-after-homes.md](what-is-left-after-homes.md) | why scans stay in front, exact bounds collapse and footers stay dear; the cures, none yet built |
+| [one-scheduler.md](one-scheduler.md) | people before panels before scans; the allowance; admission that starts queries only as fast as they end |
 | [progress.md](progress.md) | answers so far, by running a query again over what its scans have yielded |
 | [starved.md](starved.md) | why a node that is short of processor time is late, and neither unavailable nor partial |
 | [level-memory.md](level-memory.md) | what made memory creep, and mimalloc against jemalloc |
