@@ -8,7 +8,7 @@ use std::{cmp::Reverse, sync::atomic::Ordering::Relaxed, time::Duration};
 use itertools::Itertools;
 use rand::{Rng, seq::IndexedRandom};
 use stratum_model::{
-    DAY, HOUR, Kind, Origin, Signal, Span, SpanId, SpanStatus, Tenant, TimeRange, TraceId,
+    DAY, Event, HOUR, Kind, Origin, Signal, Span, SpanId, SpanStatus, Tenant, TimeRange, TraceId,
     attribute,
 };
 use stratum_plan::{Fixed, Pattern, Predicate};
@@ -25,6 +25,7 @@ use crate::{Config, TraceSearch, service_of};
 
 const DAYS: i64 = 4;
 const TRACES: u64 = 1500;
+const TAGS: [(&str, &str); 2] = [("error", "true"), ("code", "500")];
 
 async fn store(seed: u64) -> Fixture {
     let mut fixture = Fixture {
@@ -60,16 +61,26 @@ async fn fill(fixture: &mut Fixture) {
     }
 }
 
-/// In a third of the files some spans have failed only by an attribute.
+/// In a third of the files some spans have failed only by an attribute, or have a tag only in an event.
 async fn flush(fixture: &mut Fixture, times: TimeRange) -> stratum_model::Entry {
     let random = &mut fixture.random;
-    let share_marked = *[0.0, 0.0, 0.01].choose(random).unwrap();
+    let share_marked = *[0.0, 0.0, 0.05].choose(random).unwrap();
     let spans = (0..600).map(|_| {
         let mut record = record(random, Signal::Spans, times, TRACES);
         if let Record::Span(_, span) = &mut record
             && random.random_bool(share_marked)
         {
-            span.attributes.push(("error".into(), "true".into()));
+            let (key, value) = *TAGS.choose(random).unwrap();
+            let attributes = vec![(key.into(), value.into())];
+            match key == "error" && random.random() {
+                true => span.attributes.extend(attributes),
+                false => span.events.push(Event {
+                    name: "retry".into(),
+                    time: span.start,
+                    attributes,
+                    dropped_attributes: 0,
+                }),
+            }
         }
         record
     });
@@ -92,13 +103,12 @@ fn random_search(fixture: &mut Fixture) -> TraceSearch {
     );
     let random = &mut fixture.random;
     let max = fixture.start + random.random_range(HOUR..(DAYS + 1) * DAY);
-    let failed = random
-        .random_bool(0.5)
-        .then(|| ("error".into(), "true".into()));
+    let tags = TAGS.iter().filter(|_| random.random_bool(0.5));
+    let tags = Vec::from_iter(tags.map(|&(key, value)| (key.into(), value.into())));
     TraceSearch {
         service: (services.choose(random).cloned()).filter(|_| random.random_bool(0.8)),
         operation: None,
-        tags: Vec::from_iter(failed),
+        tags,
         start: TimeRange {
             min: max - random.random_range(HOUR..DAYS * DAY),
             max,
@@ -112,12 +122,19 @@ fn random_search(fixture: &mut Fixture) -> TraceSearch {
 }
 
 fn plainly(fixture: &Fixture, search: &TraceSearch) -> Vec<(TraceId, Vec<SpanId>)> {
-    let has_failed =
-        |it: &Span| it.status == SpanStatus::Error || attribute(&it.attributes, "error").is_some();
+    let has = |span: &Span, (key, value): &(String, String)| {
+        let mut maps = span
+            .events
+            .iter()
+            .map(|it| &it.attributes)
+            .chain([&span.attributes]);
+        key == "error" && span.status == SpanStatus::Error
+            || maps.any(|map| attribute(map, key).is_some_and(|it| it.to_text() == *value))
+    };
     let matching = spans(fixture).filter(|(origin, span)| {
         (search.service.as_ref()).is_none_or(|it| service_of(origin) == *it)
             && search.start.contains(span.start)
-            && (search.tags.is_empty() || has_failed(span))
+            && search.tags.iter().all(|tag| has(span, tag))
             && search
                 .duration_min_ns
                 .is_none_or(|it| span.duration_ns >= it)
