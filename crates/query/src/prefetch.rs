@@ -91,7 +91,8 @@ async fn follow_new(
 
 async fn keep_day(catalog: &Catalog, resources: &Resources, peers: &QueryPeers) -> Option<()> {
     let (snapshot, homes) = (catalog.local_snapshot()?, peers.homes());
-    let day = TimeRange::since(catalog.clock().ok()?.now - DAY);
+    let now = catalog.clock().ok()?.now;
+    let day = TimeRange::since(now - DAY);
     let mut files = Vec::new();
     for (tenant, signal) in iproduct!(snapshot.tenants(), Signal::ALL) {
         let all = snapshot.entries(tenant, signal, Kind::Data, day);
@@ -99,7 +100,7 @@ async fn keep_day(catalog: &Catalog, resources: &Resources, peers: &QueryPeers) 
     }
     drop(snapshot);
     let kept = &resources.footers.kept;
-    let lacking = kept.plan(files).into_iter();
+    let lacking = kept.plan(files, now).into_iter();
     stream::iter(lacking.take_while(|_| !stratum_cpu::is_short()))
         .for_each_concurrent(
             FILLS_MAX,

@@ -3,15 +3,18 @@
 //! They are chosen by age and fetched ahead, since any one is seldom asked for twice: a cache that filled on
 //! demand would be cold for most pages of rows. journal/homes.md has the numbers.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::sync::Arc;
 
 use ahash::AHashMap;
 use bytes::Bytes;
 use parking_lot::RwLock;
-use stratum_model::{Entry, ObjectName};
+use stratum_model::{Entry, Nanos, ObjectName, Signal};
 
 /// What a place in the map costs.
 const OVERHEAD_BYTES: usize = 128;
+/// Where a day does not fit, spans' footers are kept so many times longer than logs'. A search for traces opens
+/// files twice, for its page and for its spans, and the slowest spans of a day are in hundreds of files.
+const SPANS_KEPT_LONGER: Nanos = 4;
 
 /// It holds no more than its budget.
 pub struct KeptFooters {
@@ -40,8 +43,14 @@ impl KeptFooters {
 
     /// Gives room to the newest of these files, and drops all others. An eighth is left for those that are
     /// [added](Self::add) until the next plan. Returns those that it lacks, the newest first.
-    pub fn plan(&self, mut files: Vec<Arc<Entry>>) -> Vec<Arc<Entry>> {
-        files.sort_by_cached_key(|it| Reverse(it.times.hull().max));
+    pub fn plan(&self, mut files: Vec<Arc<Entry>>, now: Nanos) -> Vec<Arc<Entry>> {
+        files.sort_by_cached_key(|file| {
+            let age = now.saturating_sub(file.times.hull().max);
+            match file.signal {
+                Signal::Logs => age,
+                Signal::Spans => age / SPANS_KEPT_LONGER,
+            }
+        });
         let (mut planned, mut lacking) = (State::default(), Vec::new());
         let mut state = self.state.write();
         for file in files {
@@ -98,7 +107,7 @@ fn charge(file: &Entry) -> usize {
 #[cfg(test)]
 mod tests {
     use stratum_format::{RowsBuilder, encode_file};
-    use stratum_model::{Kind, Log, Signal, TimeRange, TimeRanges, Version};
+    use stratum_model::{Kind, Log, TimeRange, TimeRanges, Version};
 
     use super::*;
 
@@ -121,7 +130,7 @@ mod tests {
         }));
         let kept = KeptFooters::new(8 * charge(&files[0]));
         let plan = |files: &[_]| {
-            let lacking = kept.plan(files.to_vec()).into_iter();
+            let lacking = kept.plan(files.to_vec(), 12).into_iter();
             Vec::from_iter(lacking.map(|it| it.object.unique))
         };
         let fill_all = || {
@@ -138,5 +147,9 @@ mod tests {
         assert_eq!(fill_all(), [8, 9, 10, 11]);
         kept.empty();
         assert!(fill_all().is_empty());
+
+        let mut with_spans = files.clone();
+        Arc::make_mut(&mut with_spans[0]).signal = Signal::Spans;
+        assert_eq!(plan(&with_spans), [11, 10, 0, 9, 8, 7, 6]);
     }
 }
