@@ -44,6 +44,9 @@ const FILTER_FIRST_BYTES_MIN: Threshold = Threshold::new(2 << 20);
 const ROUND_BYTES: Threshold = Threshold::new(32 << 20);
 /// A first wave is a guess, and mostly all that a search needs, so it has time to spare.
 const BLIND_ROUND_BYTES: Threshold = Threshold::new(6 << 20);
+/// A wave that falls short costs a round to a remote bucket, so one that has only guessed is filled up to this. A page
+/// of whole rows has it in a few row groups, and a page of ids in fifty.
+const CHEAP_WAVE_BYTES: Threshold = Threshold::new(4 << 20);
 /// Of a larger wave, only a part is expected to have any of the first rows.
 const REREAD_BYTES_GUESS: usize = 16 << 20;
 const LOOK_UP_GROUPS_MAX: Threshold = Threshold::new(24);
@@ -291,6 +294,20 @@ impl<O: Reducer> Morsels<O> {
         match self.planner.is_worth_two_reads(&wave, round_bytes) {
             true => self.start_all(wave, Step::Find).await,
             false => self.start_all(wave, Step::Whole).await,
+        }
+    }
+
+    /// Is given one row group after another, and says whether a wave of them all costs little beside its round.
+    pub fn cheap_wave(&self) -> impl FnMut(&Candidate) -> bool + use<O> {
+        let (planner, mut bytes) = (self.planner.clone(), 0);
+        let Scan { query, filter, .. } = &planner.scan;
+        let bytes_max = match filter.tests_more() && query.resources.store.is_remote() {
+            true => CHEAP_WAVE_BYTES.get(),
+            false => 0,
+        };
+        move |candidate| {
+            bytes += planner.bytes(candidate, Step::Whole);
+            bytes < bytes_max
         }
     }
 

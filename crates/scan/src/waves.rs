@@ -229,7 +229,8 @@ impl<'a> Waves<'a> {
             ..
         } = self.unread.pruner.clone();
         self.unread.open_for(floor, self.guess).await?;
-        let (wave, guessed) = (self.unread.take(floor, self.guess, self.is_rare)).await?;
+        let taken = (self.unread).take(floor, self.guess, self.is_rare, morsels.cheap_wave());
+        let (wave, guessed) = taken.await?;
         let groups = wave.len();
         let is_blind =
             scan.located.is_none() && (self.is_rare || self.waves == 0 && !has_found_ids);

@@ -225,7 +225,8 @@ impl Unread {
         Ok(())
     }
 
-    /// The row groups of a wave, as for [`Self::open_for`], and what it has guessed.
+    /// The row groups of a wave, as for [`Self::open_for`], and what it has guessed. It takes more than was
+    /// `guessed` for as long as it `is_cheap` with each further one.
     ///
     /// Where summaries have said nothing, bloom filters are worth their round trip if a word `is_rare` where it has
     /// been sought.
@@ -234,11 +235,14 @@ impl Unread {
         floor: i64,
         guessed: f64,
         is_rare: bool,
+        mut is_cheap: impl FnMut(&Candidate) -> bool,
     ) -> Result<(Vec<Candidate>, Vec<Spread>)> {
         let spreads = |all: &[Ranked<_>]| Vec::from_iter(all.iter().filter_map(|it| it.guessed));
         let groups = reaching(&self.groups, floor);
         let taken = reaching(groups, Spread::horizon(&spreads(groups), guessed));
-        let (count, guessed) = (taken.len(), spreads(taken));
+        let cheap = groups.iter().take_while(|it| is_cheap(&it.item)).count();
+        let count = taken.len().max(cheap);
+        let guessed = spreads(&groups[..count]);
         let located = self.pruner.scan.located.as_ref();
         let (mut unknown, mut wave): (Vec<_>, Vec<_>) =
             (self.groups.drain(..count).map(|it| it.item)).partition(|it| {
