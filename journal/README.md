@@ -89,6 +89,7 @@ These eight, in order, explain why Stratum has its shape.
 | [id-index.md](id-index.md) | finding a trace or an id anywhere in history |
 | [index-probes.md](index-probes.md), [rounds-for-rows.md](rounds-for-rows.md) | reading an index without its footer; counting beside the waves |
 | [trace-search.md](trace-search.md) | what a search for traces waited for: a hedging threshold that oscillated, and one thread |
+| [trace-search-steps.md](trace-search-steps.md) | its roofline and its steps at full size: probes on peers, tags in their usual place, fuller waves |
 | [pages-from-lists.md](pages-from-lists.md) | the newest and the slowest rows, from the lists of their terms and each count's longest span |
 | [pages-at-full-size.md](pages-at-full-size.md) | what the slowest pages, every p95 and a search of text spend, step by step |
 | [rollups.md](rollups.md) | counts without reading rows, and remembered partial results |
