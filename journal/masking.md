@@ -68,7 +68,14 @@ Processor time for a log with five attributes and a real line of 114 bytes in wh
 | and three keys | 836, 1,019 ns | 323, 366 ns |
 | and two patterns | 810, 1,154 ns | 542, 605 ns |
 
-**Not measured:** the whole write. Sealing adds about three SipHashes to each record, some 60 ns (computed), and the registrars are asked about twice as many ids. A record in which something is masked is built twice and hashed twice more, which we guess at 4 µs.
+The whole write also seals each id and link, and asks the registrars about twice as many ids. It was measured only at opt-level 1 with debug assertions, on the same loaded machine. These are the microseconds of processor for a record, on one node with the roles `ingest` and `catalog`, over 400,000 records of `stratum-lab load`, in three alternating runs:
+
+| off | cards | cards and three keys |
+|--:|--:|--:|
+| 12.7, 12.1, 11.8 | 15.6, 13.5, 13.1 | 15.0, 13.8, 14.9 |
+
+That is 1.4 to 3.1 µs more, or 11 to 27%. **So the aim of under 1 µs is shown for the search alone, and not for the whole write.** A release build has yet to be measured. The second question could be spared for ids whose times are well after the first masking, once recoveries seal the ids that they work out from rows.
+A record in which something is masked is built twice and hashed twice more, which we guess at 4 µs.
 A tenant that has never masked anything pays one test for each record.
 
 ## Muting
