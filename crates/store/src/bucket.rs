@@ -293,6 +293,11 @@ impl Bucket {
             }
         };
         self.budget.observe(object, &reply);
+        // The general client counts its own.
+        if direct.is_some() {
+            let is_refused = matches!(reply, Err(StoreError::SlowDown(_)));
+            self.backend.slow_downs.count(is_refused);
+        }
         let reply = reply?;
         self.outage.note_answer();
         let first_byte = Instant::now();

@@ -54,7 +54,7 @@ impl SlowDowns {
         (self.0.lock().throttled_until).is_some_and(|until| Instant::now() < until)
     }
 
-    fn count(&self, is_refused: bool) {
+    pub fn count(&self, is_refused: bool) {
         let (now, counts) = (Instant::now(), &mut *self.0.lock());
         if counts.period_ends <= Some(now) {
             (counts.period_ends, counts.replies, counts.refusals) = (Some(now + PERIOD), 0, 0);
