@@ -4,10 +4,7 @@ use std::ops::Range;
 
 use regex_syntax::hir::Hir;
 
-use crate::{
-    InvalidMasking,
-    marks::{Mark, Marks},
-};
+use crate::InvalidMasking;
 
 const BYTES_MAX: usize = 128;
 /// Between a key and its value, so that looking for one takes bounded time.
@@ -59,8 +56,9 @@ impl Key {
     }
 }
 
-/// Marks the value of each of the `keys`. One with dots counts by its last part, after all its others have occurred.
-pub fn mark(keys: &[Key], text: &[u8], marks: &mut Marks) {
+/// Visits the values of the `keys`. One with dots counts by its last part, after all its others have occurred: in the
+/// `text`, or in the `path` of the attribute that has it, which is in small letters.
+pub fn for_each_value(keys: &[Key], path: &str, text: &[u8], mut visit: impl FnMut(Range<usize>)) {
     if keys.is_empty() {
         return;
     }
@@ -69,7 +67,8 @@ pub fn mark(keys: &[Key], text: &[u8], marks: &mut Marks) {
         Some(from + memchr::memmem::find(&lower[from..], name.as_bytes())?)
     };
     for key in keys {
-        let (mut outer, name) = key.parts();
+        let (outer, name) = key.parts();
+        let mut outer = outer.skip_while(|it| path.contains(it));
         let mut from = outer.try_fold(0, |from, it| Some(find(it, from)? + it.len()));
         while let Some(at) = from.and_then(|from| find(name, from)) {
             let name = at..at + name.len();
@@ -77,7 +76,7 @@ pub fn mark(keys: &[Key], text: &[u8], marks: &mut Marks) {
                 .then(|| value_of(&lower, &name))
                 .flatten();
             from = Some(value.as_ref().map_or(name.end, |it| it.end));
-            value.into_iter().for_each(|it| marks.add(it, Mark::Secret));
+            value.into_iter().for_each(&mut visit);
         }
     }
 }

@@ -3,7 +3,7 @@
 //! A [`Masker`] is a tenant's [`Masking`], compiled. It lends a [`Scanner`] to each request. For each text of a record:
 //!
 //! 1. `cards` looks for card numbers, and one automaton tells whether any key or pattern occurs. Nearly every text ends here.
-//! 2. `keys` and `patterns` say which bytes those cover.
+//! 2. `keys` and `patterns` say which bytes those cover, in the text as it is and with its `escapes` read.
 //! 3. `marks` writes the text again, with asterisks for the bytes that any of the three has marked.
 //!
 //! `records` visits every text of a log, a span and their origin, and copies only a record in which something is masked.
@@ -11,6 +11,7 @@
 //! Invariant: the time that a text takes is in proportion to its length. A pattern for which that would not hold is refused.
 
 mod cards;
+mod escapes;
 mod keys;
 mod marks;
 mod patterns;
@@ -19,13 +20,17 @@ mod seen;
 #[cfg(test)]
 mod tests;
 
-use std::sync::{Arc, Mutex};
+use std::{
+    ops::Range,
+    sync::{Arc, Mutex},
+};
 
 use regex_automata::meta::Cache;
 use stratum_model::Masking;
 
 pub use self::{cards::first_card, marks::Kinds, records::MARK_KEY};
 use self::{
+    escapes::Unescaped,
     keys::Key,
     marks::{Mark, Marks},
     patterns::Pattern,
@@ -138,7 +143,12 @@ impl Scanner {
     #[inline]
     fn may_match(&mut self, text: &[u8]) -> bool {
         let any = self.masker.any.as_ref().zip(self.cache.as_mut());
-        any.is_some_and(|(any, (cache, seen))| seen.unless_known(text, || any.is_in(text, cache)))
+        any.is_some_and(|(any, (cache, seen))| {
+            seen.unless_known(text, || {
+                any.is_in(text, cache)
+                    || Unescaped::of(text).is_some_and(|it| any.is_in(&it.text, cache))
+            })
+        })
     }
 
     #[inline]
@@ -154,20 +164,36 @@ impl Scanner {
     }
 
     fn mask(&mut self, text: &[u8], may_have_card: bool, may_match: bool) -> Option<Vec<u8>> {
+        let outer = self.outer_path().to_ascii_lowercase();
         let (mut marks, Self { masker, kinds, .. }) = (Marks::of(text), self);
         if may_have_card {
             cards::mark(text, &mut marks);
             kinds.cards |= marks.take_news();
         }
-        if may_match {
-            keys::mark(&masker.keys, text, &mut marks);
+        if !may_match {
+            return marks.apply();
+        }
+        let unescaped = Unescaped::of(text);
+        for form in [None].into_iter().chain(unescaped.iter().map(Some)) {
+            let text = form.map_or(text, |it| &it.text);
+            let place = |bytes: Range<usize>| form.map_or(bytes.clone(), |it| it.place_of(bytes));
+            keys::for_each_value(&masker.keys, &outer, text, |it| {
+                marks.add(place(it), Mark::Secret)
+            });
             kinds.keys |= marks.take_news();
             for pattern in &masker.patterns {
-                pattern.for_each_match(text, |it| marks.add(it, Mark::Secret));
+                pattern.for_each_match(text, |it| marks.add(place(it), Mark::Secret));
             }
             kinds.patterns |= marks.take_news();
         }
         marks.apply()
+    }
+
+    /// The end of the path, which is longer than any listed key.
+    fn outer_path(&self) -> &str {
+        &self.path[self
+            .path
+            .ceil_char_boundary(self.path.len().saturating_sub(256))..]
     }
 }
 

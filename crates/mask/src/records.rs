@@ -7,7 +7,7 @@ use std::{borrow::Cow, collections::HashSet};
 
 use stratum_model::{Attributes, EntityRef, Event, Link, Log, Origin, Span, Value};
 
-use crate::{Scanner, marks::STARS};
+use crate::{Scanner, escapes::Unescaped, marks::STARS};
 
 /// The attribute by which a stored record says that something of it was masked, and [why](crate::Kinds::names).
 pub const MARK_KEY: &str = "stratum.masked";
@@ -142,7 +142,7 @@ impl Scanner {
                 self.kinds.keys |= stars.is_some();
                 stars
             }
-            Value::Map(_) | Value::Array(_) => {
+            _ if has_members(value) => {
                 let length = self.path.len();
                 self.path.extend([key, "."]);
                 let masked = self.value(value);
@@ -159,11 +159,7 @@ impl Scanner {
     }
 
     fn is_listed(&self, key: &str) -> bool {
-        // No listed key is longer than this.
-        let outer = &self.path[self
-            .path
-            .ceil_char_boundary(self.path.len().saturating_sub(256))..];
-        let path = [outer, key].concat();
+        let path = [self.outer_path(), key].concat();
         (self.masker.keys.iter()).any(|it| it.names(&path) && (path != SERVICE_KEY || it.is(&path)))
     }
 
@@ -189,6 +185,14 @@ impl Scanner {
     }
 }
 
+/// A parser leaves a list as its JSON.
+fn has_members(value: &Value) -> bool {
+    match value {
+        Value::Text(text) => text.starts_with(['[', '{']),
+        other => matches!(other, Value::Map(_) | Value::Array(_)),
+    }
+}
+
 /// Of a repeated key only the last value is stored. So a masked key that would repeat another gets `_2`, `_3` and so on.
 fn keep_keys_apart<'a>(sent: &Attributes<'a>, masked: &mut Attributes<'a>) {
     if std::iter::zip(sent, &*masked).all(|it| it.0.0 == it.1.0) {
@@ -208,12 +212,10 @@ fn keep_keys_apart<'a>(sent: &Attributes<'a>, masked: &mut Attributes<'a>) {
 /// it is made of the words of a text that was masked, and one of those words is gone from that text.
 fn mask_fields_of_line<'a>(sent: &Log<'a>, (log, added): &mut (Log<'a>, Attributes<'a>)) {
     let values = std::iter::zip(&sent.attributes, &log.attributes).map(|it| (&it.0.1, &it.1.1));
-    let changed = values
-        .chain([(&sent.body, &log.body)])
-        .filter(|it| it.0 != it.1);
-    let (before, after): (Vec<_>, Vec<_>) = changed
-        .filter(|it| *it.1 != Value::from(STARS))
-        .map(|it| (text_of(it.0), text_of(it.1)))
+    // An attribute that is masked whole is a value itself, and no line.
+    let lines = (values.filter(|it| *it.1 != Value::from(STARS))).chain([(&sent.body, &log.body)]);
+    let (before, after): (Vec<_>, Vec<_>) = (lines.filter(|it| it.0 != it.1))
+        .map(|it| (both_forms_of(it.0), both_forms_of(it.1)))
         .unzip();
     let [before, after] = [&before, &after]
         .map(|texts| HashSet::<_>::from_iter(texts.iter().flat_map(|it| words(it))));
@@ -224,6 +226,15 @@ fn mask_fields_of_line<'a>(sent: &Log<'a>, (log, added): &mut (Log<'a>, Attribut
         if is_taken_out(&text_of(value)) {
             *value = STARS.into();
         }
+    }
+}
+
+/// Its text, and then the same with its escapes read.
+fn both_forms_of(value: &Value) -> String {
+    let text = text_of(value);
+    match Unescaped::of(text.as_bytes()) {
+        Some(it) => text + " " + &String::from_utf8_lossy(&it.text),
+        None => text,
     }
 }
 

@@ -146,6 +146,27 @@ fn the_matches_of_a_pattern_are_masked() {
 }
 
 #[test]
+fn the_escapes_of_json_hide_nothing() {
+    check(
+        scanner(
+            &["cvv", "пароль"],
+            &[r"token=\w+", r"\b\d{3}-\d{2}-\d{4}\b"],
+        ),
+        &[
+            // As Go, Gson, .NET and Python write them by default.
+            r#"{"m":"/pay?a=1\u0026cvv=123","n":1} -> {"m":"/pay?a=1\u0026cvv=***","n":1}"#,
+            r#"{"m":"\u003ccvv\u003e123\u003c/cvv\u003e"} -> {"m":"\u003ccvv\u003e***\u003c/cvv\u003e"}"#,
+            r#"{"m":"cvv\u003d123 token\u003dabc é"} -> {"m":"cvv\u003d*** *** é"}"#,
+            r#"{"m":"{\u0022cvv\u0022:\u0022a b\u0022}"} -> {"m":"{\u0022cvv\u0022:\u0022***\u0022}"}"#,
+            r#"{"\u043f\u0430\u0440\u043e\u043b\u044c": "\u00e9"} -> {"\u043f\u0430\u0440\u043e\u043b\u044c": "***"}"#,
+            r#"{"m":"ssn\n078-05-1120\tok"} -> {"m":"ssn\n***\tok"}"#,
+            r#"{"log":"{\"m\":\"a\\u0026cvv=123\"}"} -> {"log":"{\"m\":\"a\\u0026cvv=***\"}"}"#,
+            r"C:\temp\new \u12 \ud83d\ude42 \u0026nocvv=1 \",
+        ],
+    );
+}
+
+#[test]
 fn a_bad_or_ruinous_setting_is_refused() {
     let long = "a".repeat(600);
     for (pattern, reason) in [
@@ -297,6 +318,39 @@ fn a_value_that_a_parser_took_out_of_a_masked_line_is_masked() {
         ),
         r#"{"token":"***","user":"ann","other":"no 2"}"#
     );
+}
+
+#[test]
+fn so_is_one_whose_line_is_masked_whole_or_has_escapes() {
+    for body in ["token=hunter2", r#"{"m":"token\u003dhunter2"}"#] {
+        let attributes = vec![("token", "hunter2".into())];
+        assert_eq!(
+            masked_attributes(scanner(&[], &[r"token=\S+"]), body, attributes),
+            r#"{"token":"***"}"#
+        );
+    }
+}
+
+#[test]
+fn a_list_that_a_parser_left_as_text_lies_within_its_key() {
+    let list = |number| Value::Text(format!(r#"[{{"number":"{number}"}}]"#).into());
+    let attributes = vec![("order.card", list(54321)), ("seat", list(12345))];
+    assert_eq!(
+        masked_attributes(scanner(&["card.number"], &[]), "", attributes),
+        r#"{"order.card":"[{\"number\":\"***\"}]","seat":"[{\"number\":\"12345\"}]"}"#
+    );
+}
+
+#[test]
+fn any_text_with_escapes_stays_utf_8() {
+    let pieces = [
+        "cvv", "=", r"\u003d", r"\u0022", r"\u00e9", r"\u00", r"\n", "\\", "\"", "é", "@", "{",
+    ];
+    let mut scanner = scanner(&["cvv"], &[r"\w{2}@", r#""."#]);
+    for number in 0..pieces.len().pow(5) {
+        let piece = |at| pieces[number / pieces.len().pow(at) % pieces.len()];
+        scanner.text(&String::from_iter((0..5).map(piece)));
+    }
 }
 
 #[test]
