@@ -52,3 +52,16 @@ No step dominates, and nothing was changed. Each count is decoded and written ab
 
 **A wrong guess.** I took the search of each line for over half of the work, and built `scan/src/search/literals.rs` before there was a profile. It finds a pattern's literals in a whole page at once, and searches only the lines that have one. It can save at most those 13%, and was not timed.
 The roofline is zstd, at two fifths of today's cost. Searching each block of a page as it is decompressed would come near that.
+
+## The slowest spans, on one thread
+
+With the queue for a core shorter, half of the ten slowest queries at full size were the slowest spans of all services. Each spent 0.5 to 1.3 CPU-seconds on the node that was asked, in one task.
+A profile put over half of the waves' planning in one question: whether counts vouch for a row group. For each row group it went through every service of the file, which is up to 3,000. The services' lists are now merged once for each file, and the answers are the same.
+
+| `stratum-past --preset idle --kinds term-slowest --engineers 4 --nodes 3`, all services and the month | p50 ms | p99 ms | over 500 ms | mean CPU ms | CPU ms of the five slowest |
+|---|--:|--:|--:|--:|--:|
+| before (a506fcad), under `perf` | 269 | 1,121 | 12% | 215 | 849 to 1,304 |
+| after | 254 | 828 | 5% | 196 | 620 to 947 |
+
+That is one run of each, of about 105 queries from one seed, beside other programs. The later build has other changes too, and its machine was less busy. So the gain is likely, and its size is not shown.
+Those queries still run for 300 to 500 ms on one thread. The next items of the profile are `Located::of_file`, and the same walk for each listed file.

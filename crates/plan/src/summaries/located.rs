@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use stratum_model::{Entry, TimeRange};
+use stratum_model::{Entry, ServiceRange, TimeRange};
 
 /// A period that may have matching rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -135,6 +135,24 @@ impl Located {
         Self::of_lists(
             each.map(|(name, [others, errors])| (name.cloned(), others.into(), errors.into())),
         )
+    }
+
+    /// What it says of any of these services in these times, as one list. So a file's row groups need not each go
+    /// through all its services.
+    pub fn of_any(&self, services: &ServiceRange, times: TimeRange) -> Self {
+        let own = services.among(&self.by_service).map(|it| it.1);
+        let lists = own.chain([&self.anywhere]).flatten();
+        let all = envelope(
+            lists
+                .flat_map(|it| overlapping(it, times))
+                .copied()
+                .collect(),
+        );
+        Self {
+            anywhere: [all.clone(), all.clone()],
+            by_service: BTreeMap::new(),
+            all,
+        }
     }
 
     /// Of a service's summarized rows in these times: its errors, or its others. `None` if none is wanted.
@@ -279,6 +297,19 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn the_list_of_some_services_has_the_bounds_of_their_places(
+            places in prop::collection::vec(place(), 0..12), of_file in range(), times in range(), last in "[ab]",
+        ) {
+            let times = times.intersection(of_file);
+            let own = places.iter().filter(|it| it.service.as_ref().is_none_or(|it| *it <= last));
+            let each = own.map(|it| Bound { times: it.times.intersection(times), longest: it.longest });
+            let expected = each.filter(|it| !it.times.is_empty()).reduce(Bound::with);
+            let merged = Located::from_iter(&places).of_any(&ServiceRange::new("a", &last), of_file);
+            prop_assert_eq!(merged.bound_within(times), expected);
+            prop_assert_eq!(merged.bound("a", true, times), expected);
+        }
+
         #[test]
         fn a_bound_is_that_of_the_places_that_it_meets(
             places in prop::collection::vec(place(), 0..12), times in range(), of_errors: bool,

@@ -4,7 +4,7 @@
 //! catalog's partitions are listed only as their turn comes, so the newest rows of a month cost no more to plan than
 //! those of an hour.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::{cmp::Reverse, collections::HashMap, sync::Arc};
 
 use futures::TryStreamExt;
 use stratum_catalog::Partition;
@@ -346,7 +346,12 @@ impl Unread {
             let promise = self.top.promise_within(bound);
             self.files.push(Ranked {
                 rank: (promise, times.max),
-                guessed: self.guessed_of(&item, promise, [times, bound.times], item.rows),
+                guessed: self.guessed_of(
+                    (&item, self.guessed.as_ref()),
+                    promise,
+                    [times, bound.times],
+                    item.rows,
+                ),
                 item,
             });
         }
@@ -354,14 +359,20 @@ impl Unread {
     }
 
     fn add_groups(&mut self, groups: Vec<Candidate>) {
+        let mut by_file = HashMap::new();
         for item in groups {
+            let file = &*item.file;
+            let guessed = self.guessed.as_ref().map(|all| {
+                let of_file = || all.of_any(&file.services, file.times.hull());
+                &*by_file.entry(file.object.clone()).or_insert_with(of_file)
+            });
             let (promise, times) = (
                 self.top.promise_of_group(&item),
                 [item.times, item.wanted_times()],
             );
             self.groups.push(Ranked {
                 rank: (promise, item.times.max),
-                guessed: self.guessed_of(&item.file, promise, times, item.row_count().into()),
+                guessed: self.guessed_of((file, guessed), promise, times, item.row_count().into()),
                 item,
             });
         }
@@ -371,12 +382,12 @@ impl Unread {
     /// Of so many `rows` of a file, which lie in `times` and are `wanted` in some of those.
     fn guessed_of(
         &self,
-        file: &Entry,
+        (file, guessed): (&Entry, Option<&Located>),
         promise: i64,
         [times, wanted]: [TimeRange; 2],
         rows: u64,
     ) -> Option<Spread> {
-        let bound = match &self.guessed {
+        let bound = match guessed {
             Some(guessed) => guessed.bound_in(file, wanted)?,
             None => Bound::of(wanted),
         };
