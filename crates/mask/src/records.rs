@@ -5,14 +5,14 @@
 
 use std::{borrow::Cow, collections::HashSet};
 
-use stratum_model::{Attributes, EntityRef, Event, Link, Log, Origin, Span, Value};
+use stratum_model::{
+    Attributes, EntityRef, Event, KUBERNETES_SERVICE_KEYS, Link, Log, Origin, Span, Value,
+};
 
 use crate::{Scanner, escapes::Unescaped, marks::STARS};
 
 /// The attribute by which a stored record says that something of it was masked, and [why](crate::Kinds::names).
 pub const MARK_KEY: &str = "stratum.masked";
-/// Only a key that is this very name masks it, or the key `name` would make all services one.
-const SERVICE_KEY: &str = "service.name";
 
 /// A copy of `$record` in which each `$field` is masked by its `$mask`, if any has something to mask.
 macro_rules! masked {
@@ -160,7 +160,9 @@ impl Scanner {
 
     fn is_listed(&self, key: &str) -> bool {
         let path = [self.outer_path(), key].concat();
-        (self.masker.keys.iter()).any(|it| it.names(&path) && (path != SERVICE_KEY || it.is(&path)))
+        // Only a key that is its very name masks a service, or the key `name` would make all services one.
+        let is_service = path == "service.name" || KUBERNETES_SERVICE_KEYS.contains(&&*path);
+        (self.masker.keys.iter()).any(|it| it.names(&path) && (!is_service || it.is(&path)))
     }
 
     /// A number in which anything is masked becomes a text.

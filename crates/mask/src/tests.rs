@@ -304,6 +304,20 @@ fn attributes_are_masked_by_their_names_and_none_is_lost() {
 }
 
 #[test]
+fn a_service_from_kubernetes_is_masked_only_by_its_whole_key() {
+    let origin = Origin {
+        resource: vec![("k8s.deployment.name".into(), "cart".into())],
+        ..Origin::default()
+    };
+    assert!(scanner(&["name"], &[]).origin(&origin).is_none());
+    assert!(
+        scanner(&["k8s.deployment.name"], &[])
+            .origin(&origin)
+            .is_some()
+    );
+}
+
+#[test]
 fn a_value_that_a_parser_took_out_of_a_masked_line_is_masked() {
     let attributes = vec![
         ("token", "hunter-2".into()),
