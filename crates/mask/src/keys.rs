@@ -91,12 +91,17 @@ fn begins_word(text: &[u8], at: usize) -> bool {
 
 /// That of the key with this `name`, if one follows it. The `text` is in small letters.
 fn value_of(text: &[u8], name: &Range<usize>) -> Option<Range<usize>> {
+    if opens_element(&text[..name.start])
+        && let Some(content) = content_of_element(&text[name.end..])
+    {
+        return Some(name.end + content.start..name.end + content.end);
+    }
     let at = skip(
         text,
-        name.end,
+        name.end + nested_bytes(&text[name.end..]),
         &["\\", "\"", "'", "]", "%22", "&quot;", " ", "\t"],
     );
-    let signs = ["=>", "=", ":", "%3d", "%3a", ">"];
+    let signs = ["=>", "=", ":", "%3d", "%3a"];
     let sign = (signs.into_iter()).find(|it| text[at..].starts_with(it.as_bytes()))?;
     let start = skip(text, at + sign.len(), &[" ", "\t"]);
     let rest = &text[start..];
@@ -106,12 +111,12 @@ fn value_of(text: &[u8], name: &Range<usize>) -> Option<Range<usize>> {
         .take_while(|it| **it == b'\\')
         .count();
     let value = match (&rest[escapes..], sign) {
-        (_, ">") if at == name.end && opens_element(&text[..name.start]) => {
-            0..rest.iter().take_while(|it| **it != b'<').count()
-        }
-        (_, ">") => return None,
         ([quote @ (b'"' | b'\''), inside @ ..], _) => {
             escapes + 1..escapes + 1 + quoted_bytes(inside, *quote, escapes)
+        }
+        // Python's bytes.
+        ([b'b', b'\'', inside @ ..], _) if escapes == 0 => {
+            0..rest.len().min(3 + quoted_bytes(inside, b'\'', 0))
         }
         ([b'{' | b'[', ..], _) => 0..bracketed_bytes(rest),
         // As in `cvv= user=ann`, which has no value.
@@ -125,6 +130,36 @@ fn value_of(text: &[u8], name: &Range<usize>) -> Option<Range<usize>> {
         }
     };
     Some(start + value.start..start + value.end)
+}
+
+/// Of the `.old` or `[0]` with which the `text` after a name begins. `Password.java:12` is no such thing.
+fn nested_bytes(text: &[u8]) -> usize {
+    let is_of_path = |it: &&u8| it.is_ascii_alphanumeric() || b"_-.[]".contains(it);
+    let length = (text.iter().take(GAP_BYTES_MAX))
+        .take_while(is_of_path)
+        .count();
+    match (text.first(), text.get(length)) {
+        (Some(b'.' | b'['), next) if next != Some(&b':') => length,
+        _ => 0,
+    }
+}
+
+/// Within the `text` after the element's name.
+fn content_of_element(text: &[u8]) -> Option<Range<usize>> {
+    let end_of_tag = text.iter().take(BYTES_MAX).position(|it| *it == b'>')?;
+    if !matches!(
+        &text[..end_of_tag],
+        [] | [b' '] | [b' ', .., b'"' | b'\'' | b' ']
+    ) {
+        return None;
+    }
+    let (opening, closing) = match text[end_of_tag..].starts_with(b"><![cdata[") {
+        true => ("><![cdata[", "]]>"),
+        false => (">", "<"),
+    };
+    let start = end_of_tag + opening.len();
+    let length = memchr::memmem::find(&text[start..], closing.as_bytes());
+    Some(start..length.map_or(text.len(), |it| start + it))
 }
 
 /// Passes over any of the `fillers`, and over the colours of a terminal.
