@@ -27,6 +27,9 @@ So a request costs half, and a megabyte 0.8 ms in place of 1.0 (c). That should 
 
 It costs about 600 lines, and a second way to send a GET. GCS, Azure, proxies and unsigned requests get none of the gain. A test compares its signature with the general client's, but **no bucket that checks signatures has seen it.** One that refused it would cost each node a round of repeated GETs a minute, and no answer.
 
+A second reader found three faults in it, none of which gives wrong bytes. A connection that hung was never left to the general client, and a bucket that hung up on every direct request got each GET twice. Both are mended, the first without a test.
+The third stays: a SlowDown whose body comes after its head costs one more request, from which the general client learns of it. **This second client should stay only if it is seen to gain at full size.**
+
 **What is left (m).** Of a small GET, a third is the kernel, and half of that is waking threads, which a full node does less. Of a large one, the checksum is 25%, our copy 20% and the kernel's 16%.
 The checksum is built for SSE2. `twox-hash` chooses AVX2 at run time, and should save a tenth (g). Reading a large extent straight into its buffer should save about as much (g). Neither was built.
 

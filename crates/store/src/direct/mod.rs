@@ -14,7 +14,15 @@ mod request;
 #[cfg(test)]
 mod tests;
 
-use std::{io, ops::Range, sync::Arc, time::Duration};
+use std::{
+    io,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use object_store::{aws::AmazonS3Builder, path::Path};
 use parking_lot::Mutex;
@@ -29,6 +37,8 @@ use crate::{authenticity::Authentic, error::says_slow_down};
 
 const HEAD_BYTES_MAX: usize = 16 << 10;
 const HEADERS_MAX: usize = 48;
+/// So many in a row are not passing.
+const MISSES_MAX: usize = 8;
 const REST: Duration = Duration::from_mins(1);
 
 pub(crate) struct Direct {
@@ -36,6 +46,8 @@ pub(crate) struct Direct {
     pool: Arc<Pool>,
     forms: Arc<Authentic>,
     rests_until: Mutex<Instant>,
+    /// Since the last reply.
+    misses: AtomicUsize,
 }
 
 /// Why a GET got no [`Reply`].
@@ -71,6 +83,7 @@ impl Direct {
             pool: Pool::new(idle_connections_max).into(),
             forms,
             rests_until: Instant::now().into(),
+            misses: AtomicUsize::new(0),
         })
     }
 
@@ -86,6 +99,15 @@ impl Direct {
 
     /// Ends when the head of the reply is here.
     pub async fn get(&self, object: &ObjectName, range: Range<u64>) -> Result<Reply, Miss> {
+        match self.send(object, range).await {
+            Err(Miss::Passing) if self.misses.fetch_add(1, Relaxed) + 1 >= MISSES_MAX => {
+                Err(Miss::Lasting("request after request has failed".into()))
+            }
+            outcome => outcome.inspect(|_| self.misses.store(0, Relaxed)),
+        }
+    }
+
+    async fn send(&self, object: &ObjectName, range: Range<u64>) -> Result<Reply, Miss> {
         let lasting = |error: &dyn std::error::Error| Miss::Lasting(error.to_string());
         let signer = self.requests.signer().await.map_err(|it| lasting(&it))?;
         let connection = self.pool.take(&signer.url).await;

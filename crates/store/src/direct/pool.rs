@@ -18,7 +18,7 @@ use rustls_platform_verifier::BuilderVerifierExt;
 use tokio::{
     io::{AsyncRead, AsyncWriteExt, ReadBuf},
     net::{TcpStream, lookup_host},
-    time::Instant,
+    time::{Instant, timeout},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 use tokio_util::either::Either;
@@ -28,6 +28,8 @@ use crate::transfer::POOL_SILENCE_MAX;
 
 /// A firewall may have forgotten one that has been idle for longer.
 const IDLE_TIME_MAX: Duration = Duration::from_mins(1);
+/// After this the general client tries, which races the addresses.
+const CONNECT_TIME_MAX: Duration = Duration::from_millis(500);
 /// Of one read. It stays in the processor's cache until it is copied out.
 const READ_BYTES_MAX: usize = 256 << 10;
 
@@ -87,7 +89,7 @@ impl Pool {
         // S3 has several, and limits what each serves. A route to IPv6 is the likelier to be dead.
         addresses.shuffle(&mut rand::rng());
         addresses.sort_by_key(|it| it.is_ipv6());
-        let stream = TcpStream::connect(&addresses[..]).await?;
+        let stream = timeout(CONNECT_TIME_MAX, TcpStream::connect(&addresses[..])).await??;
         stream.set_nodelay(true)?;
         metrics::counter!("stratum_store_connections_total").increment(1);
         if url.scheme() == "http" {

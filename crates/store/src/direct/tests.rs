@@ -213,6 +213,19 @@ async fn what_is_unusual_is_left_to_the_general_client() {
 }
 
 #[tokio::test]
+async fn a_bucket_that_hangs_up_on_every_direct_request_gets_only_a_few() {
+    let reply = |_, request: &str| match is_direct(request) {
+        true => b"EOF".into(),
+        false => sound(request),
+    };
+    let (store, seen) = serve(keys(), reply).await;
+    for _ in 0..MISSES_MAX + 3 {
+        read(&store, 0..9).await.unwrap();
+    }
+    assert_eq!(seen.ways(), "dg".repeat(MISSES_MAX) + "ggg");
+}
+
+#[tokio::test]
 async fn a_missing_object_is_missing_and_changes_nothing() {
     let (store, seen) = serve(keys(), |_, _| refusal(404, "NoSuchKey")).await;
     for _ in 0..2 {
