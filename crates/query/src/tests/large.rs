@@ -32,8 +32,13 @@ async fn only_large_queries_need_the_threads_in_the_back() {
 
     // Nobody drives it, so nothing that it is given ever runs.
     let stopped = Builder::new_current_thread().build().unwrap();
-    fixture.fan_out_with([], back(stopped.handle()));
+    let ample = Config {
+        scan_allowance: config().scan_allowance,
+        ..back(stopped.handle())
+    };
+    fixture.fan_out_with([], ample);
     assert_eq!(fixture.lines(&union(rows, 2)).await, ["400000"]);
+    fixture.fan_out_with([], back(stopped.handle()));
     for sql in [union(rows, 100), union(states, 100)] {
         let request = SqlRequest {
             timeout: Duration::from_secs(3),

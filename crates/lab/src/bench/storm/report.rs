@@ -48,7 +48,7 @@ pub(super) struct Report {
     people_once_adjusted: Option<KindReport>,
     /// People's queries throughout.
     everyday: Option<KindReport>,
-    /// In the storm and after it. One has failed if it had no answer when the next was due.
+    /// In the storm and after it. One that is answered late has not failed, but its age shows that.
     panels: Option<KindReport>,
     /// How often those were refused, and asked again.
     panel_refusals: u32,
