@@ -3,7 +3,7 @@
 //! A GET runs in a task of its own, which all its readers own together. It goes on while any of
 //! them waits, and stops when the last one leaves.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use ahash::AHashMap;
 use bytes::Bytes;
@@ -22,7 +22,7 @@ use crate::{
     cache::{Cache, Key, ObjectKey},
     error::{Result, StoreError},
     join::join,
-    reads::Reads,
+    reads::{Awaited, Reads},
     throttle::Rank,
     waits::Wait,
 };
@@ -46,8 +46,7 @@ pub(crate) struct Reader {
     in_flight: Mutex<AHashMap<Key, InFlight>>,
 }
 
-/// With the reads that started it, if those may be kept waiting by the budget.
-type InFlight = (WeakShared<Fetched>, usize, Option<Reads>);
+type InFlight = (WeakShared<Fetched>, usize, Awaited);
 
 impl Reader {
     pub fn new(bucket: Arc<Bucket>) -> Self {
@@ -217,12 +216,12 @@ impl Read<'_> {
         // Dropping the last handle on a GET takes the lock, so these outlive it.
         let (mut joined, mut new) = (Vec::new(), Vec::new());
         let mut sources: Vec<Source> = Vec::new();
-        let starter = Some(self.reads).filter(|it| it.can_wait());
+        let can_wait = self.reads.can_wait();
         let mut in_flight = self.reader.in_flight.lock();
         for &index in indices {
             let under_way = in_flight.get(&self.key(index));
-            if let Some((_, _, Some(starter))) = under_way {
-                starter.inherit(self.reads);
+            if let Some((_, _, is_awaited)) = under_way {
+                is_awaited.fetch_or(!can_wait, Relaxed);
             }
             match under_way.and_then(|(get, place, _)| Some((get.upgrade()?, *place))) {
                 Some((get, place)) => joined.push((get, (index, place))),
@@ -233,10 +232,11 @@ impl Read<'_> {
         let distinct = Vec::from_iter(new.iter().map(|it| it.0).dedup());
         let mut askers = new.chunk_by(|a, b| a.0 == b.0);
         for (_, extents) in join(&distinct) {
-            let (get, mut places) = (self.get(extents), Vec::new());
+            let is_awaited = Awaited::default();
+            let (get, mut places) = (self.get(extents, is_awaited.clone()), Vec::new());
             for (place, (&extent, askers)) in extents.iter().zip(&mut askers).enumerate() {
                 let handle = get.downgrade().expect("not polled yet");
-                in_flight.insert(self.key.at(extent), (handle, place, starter.cloned()));
+                in_flight.insert(self.key.at(extent), (handle, place, is_awaited.clone()));
                 places.extend(askers.iter().map(|it| (it.1, place)));
             }
             sources.push((get, places));
@@ -248,14 +248,14 @@ impl Read<'_> {
         sources
     }
 
-    fn get(&self, extents: &[Extent]) -> Shared<Fetched> {
+    fn get(&self, extents: &[Extent], is_awaited: Awaited) -> Shared<Fetched> {
         let get = Get {
             reader: self.reader.clone(),
             object: self.object.clone(),
             key: self.key,
             extents: extents.to_vec(),
             cache: (self.cache.filter(|it| it.admits(self.reads.appetite()))).cloned(),
-            reads: self.reads.clone(),
+            reads: self.reads.of_get(is_awaited),
         };
         let reader = self.reader.clone();
         async move { reader.in_task(get.run()).await }

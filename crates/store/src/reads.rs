@@ -11,7 +11,10 @@ use crate::Waits;
 ///
 /// A GET that several queries share is counted once, for the one that started it.
 #[derive(Clone, Debug, Default)]
-pub struct Reads(Arc<Counts>, Arc<Priority>);
+pub struct Reads(Arc<Counts>, Arc<Priority>, Option<Awaited>);
+
+/// Of one GET: whether a query that cannot wait has joined it.
+pub(crate) type Awaited = Arc<AtomicBool>;
 
 #[derive(Debug, Default)]
 struct Counts {
@@ -20,8 +23,6 @@ struct Counts {
     waits: Arc<Waits>,
     is_unpinned: bool,
     hedges_sparingly: AtomicBool,
-    /// Whether one that is not in the background has joined a GET of these.
-    is_awaited: AtomicBool,
 }
 
 #[derive(Debug)]
@@ -69,7 +70,7 @@ impl Reads {
             standing,
             ..Priority::default()
         };
-        Self(counts.into(), priority.into())
+        Self(counts.into(), priority.into(), None)
     }
 
     /// For reads that no snapshot covers. An object that they find missing may have been rightly deleted,
@@ -79,7 +80,7 @@ impl Reads {
             is_unpinned: true,
             ..Counts::default()
         };
-        Self(counts.into(), Arc::default())
+        Self(counts.into(), Arc::default(), None)
     }
 
     /// Nobody waits for its GETs, however few they are.
@@ -98,12 +99,12 @@ impl Reads {
     /// Whether its GETs come last, in a bucket that throttles.
     pub(crate) fn can_wait(&self) -> bool {
         let is_background = self.1.standing.is_background.load(Relaxed) || self.hedges_sparingly();
-        self.is_large() || is_background && !self.0.is_awaited.load(Relaxed)
+        (self.is_large() || is_background) && !self.2.as_ref().is_some_and(|it| it.load(Relaxed))
     }
 
-    /// The `joiner` waits for one of its GETs.
-    pub(crate) fn inherit(&self, joiner: &Self) {
-        (self.0.is_awaited).fetch_or(!joiner.can_wait(), Relaxed);
+    /// The same counts and priority, for one GET that others may join.
+    pub(crate) fn of_get(&self, is_awaited: Awaited) -> Self {
+        Self(self.0.clone(), self.1.clone(), Some(is_awaited))
     }
 
     pub fn requests(&self) -> u64 {
@@ -126,7 +127,7 @@ impl Reads {
 
     /// The same counts, with the priority of a query that has read nothing.
     pub fn with_own_priority(&self) -> Self {
-        Self(self.0.clone(), Arc::default())
+        Self(self.0.clone(), Arc::default(), None)
     }
 
     /// It is going to read this much more, and has the priority of one that has.

@@ -156,6 +156,31 @@ async fn people_pass_background_work_even_for_a_get_that_it_began() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_person_hastens_only_the_gets_of_a_scan_that_they_join() {
+    let (bucket, nodes) = cluster(1).await;
+    bucket.limit_rate(Some(10.0));
+    let standing = crate::Standing {
+        is_large: true.into(),
+        ..Default::default()
+    };
+    let (node, scan) = (&nodes[0], Reads::of_query(Arc::default(), standing.into()));
+    // The node keeps its limit for a while, so the scan's GETs wait in their order, and none is refused.
+    query(node, 500..550, &Reads::default()).await.unwrap();
+    bucket.limit_rate(None);
+    let person = async {
+        sleep(SECOND / 10).await;
+        for object in [249, 230, 210] {
+            assert!(node.bucket.budget.0.lock().waiting.len() > 100);
+            let reads = Reads::default();
+            let outcome = timeout(SECOND, query(node, object..object + 1, &reads)).await;
+            assert_eq!((outcome, reads.requests()), (Ok(Ok(())), 0));
+        }
+    };
+    let _ = tokio::join!(query(node, 0..250, &scan), person);
+    assert!(scan.can_wait());
+}
+
+#[tokio::test(start_paused = true)]
 async fn people_wait_for_as_long_as_the_bucket_serves_some_gets() {
     let (bucket, nodes) = cluster(1).await;
     bucket.limit_rate(Some(50.0));
