@@ -39,6 +39,7 @@ These eight, in order, explain why Stratum has its shape.
 | [ingest.md](ingest.md), [write-cost.md](write-cost.md) | decoding, admission and acks; what a record costs to write |
 | [acks.md](acks.md) | flushing at once while a budget of PUTs lasts |
 | [acks-at-scale.md](acks-at-scale.md) | hedges, threads and more flushes for a busy store; why resources are not cached |
+| [writes-at-full-size.md](writes-at-full-size.md) | a record's CPU time and its ack at 600,000 a second, beside release 0.3 |
 | [quick-acks.md](quick-acks.md), [admission.md](admission.md), [compactor-cpu.md](compactor-cpu.md) | files that travel inside their commits; whom to refuse under overload; the compactor's profile |
 | [retries.md](retries.md) | which repeats are retries, and where their ids are kept |
 | [record-ids.md](record-ids.md) | ids of 128 bits that last as long as their rows |
