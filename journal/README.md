@@ -214,6 +214,7 @@ These eight, in order, explain why Stratum has its shape.
 | [leads.md](leads.md) | what was seen or suspected, and has no test yet |
 | [testing-query-paths.md](testing-query-paths.md) | an independent test of standing results, lists, subtraction, timelines and homes, and a second reading of their changed tests |
 | [testing-redesigns.md](testing-redesigns.md) | an independent test of joined stack traces, searches, alerts' edits and merged drafts, and a second reading of their changed tests |
+| [testing-masking.md](testing-masking.md) | an independent test of masking, muting and Loki's answers from summaries |
 | [testing-writes-and-loki.md](testing-writes-and-loki.md) | an independent test of purges, backups, upgrades and Loki's routes, and a second reading of changed tests |
 | [testing-promises.md](testing-promises.md), [testing-alerts.md](testing-alerts.md), [testing-purges.md](testing-purges.md), [testing-queries.md](testing-queries.md), [testing-registrars.md](testing-registrars.md), [testing-sign-on.md](testing-sign-on.md), [testing-inputs.md](testing-inputs.md), [testing-loader.md](testing-loader.md), [testing-recovery.md](testing-recovery.md), [testing-search.md](testing-search.md), [testing-sql.md](testing-sql.md), [testing-upgrade.md](testing-upgrade.md), [testing-web.md](testing-web.md) | independent tests of release 0.2's changes: what was tried, and what broke |
 
