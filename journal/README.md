@@ -212,6 +212,7 @@ These eight, in order, explain why Stratum has its shape.
 | [lab-runs.md](lab-runs.md) | the checker's runs after those fixes, and why some failed |
 | [contradictions.md](contradictions.md) | where the documents disagreed, and which sentence won |
 | [leads.md](leads.md) | what was seen or suspected, and has no test yet |
+| [testing-priorities.md](testing-priorities.md) | an independent test of priorities, admission, the window's cuts, prefiltered patterns and searches for traces, and a second reading of their changed tests |
 | [testing-query-paths.md](testing-query-paths.md) | an independent test of standing results, lists, subtraction, timelines and homes, and a second reading of their changed tests |
 | [testing-redesigns.md](testing-redesigns.md) | an independent test of joined stack traces, searches, alerts' edits and merged drafts, and a second reading of their changed tests |
 | [testing-masking.md](testing-masking.md) | an independent test of masking, muting and Loki's answers from summaries |

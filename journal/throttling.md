@@ -64,6 +64,6 @@ The window's follower ranks with people, since those wait for its blocks. Rankin
 
 - PUTs are retried patiently but not paced, so a limit below what ingest alone needs is still asked for more than it serves.
 - The catalog goes first only in that it never waits. Its client retries three times, quickly, and the bucket can refuse it like anyone else.
-- A light query that needs the very bytes that a heavy one is waiting for shares that GET, and its place in the queue. One that a panel began does move up.
+- A light query that needs the very bytes that a heavy one is waiting for shares that GET. The GET moves ahead of those of panels and scans, but keeps the heavy query's rank among people's. At first [a scan's did not move at all](testing-priorities.md#found).
 - Nodes do not tell each other what they wait for, so one node's light query does not pass another's heavy one.
 - Merges queue as light queries do, and a compactor gets as large a share as a query node.
