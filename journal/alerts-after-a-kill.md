@@ -54,3 +54,12 @@ A replay now reads the closed windows within `for` before a deferred one, and be
 | The model of edits: kills | A kill excuses a result only if that is under 2 s old *and* its window is within the 220 s that the first model allowed. Seeds 53 and 677 failed that without the fix |
 | The model of edits: two owners | **Not as strict as at first.** The first check still fails seeds 1535 and 1837. In both, the rule was edited before either owner had evaluated a missed window. One owner had not listed the edit yet, and was 60 to 250 ms ahead. The other paged by the rule as it was then, which is what the manual promises, and it cannot see an unwritten result. Just that case is excused: another node, within a second, by a revision that was saved before the first answer |
 | The simulation's earlier start | **Not as strict as at first.** The first check still fails seeds 1348 and 1995, where a merge drops the later of an alert's two starts before Alertmanager has it. A real Alertmanager lists the same start whether it gets only the earlier, or both in either order (measured). Storing the dropped start in order to send it would serve only the test. The excuse is narrower now: the labels must be equal, and the later start must never have had an end of its own |
+
+## What the next owner cannot tell
+
+A result counts once it is written. These two histories leave the same bucket:
+
+1. The owner is killed before it evaluates a window. That window is missed, and must page if it meets the condition.
+2. The owner finds the window healthy, and is killed before it has written that.
+
+Both are read as the first, so an edit before the takeover applies to the window. That covers a killed node's last second. If the bucket refuses writes, it covers the 10 s since the next node in line took its copy, or all that time if a lone node loses `--cache-dir`. Likewise, a node that takes a rule over cannot see a result that the last owner is about to write, so an edit that only the new owner has seen can apply to that window.

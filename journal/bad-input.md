@@ -149,3 +149,7 @@ Each row is a later build, on new seeds.
 | 11 | 357,470 | Nothing; at most 333 MB and 1.5 s. This is the same build, "Count every wide row that a batch of a join can hold, not only the widest" (e1dc23f) |
 
 So a clean run of half an hour proved little. The first hole had outlasted a million cases, and the others showed only once the generator wrote large subqueries.
+
+## Slow matches
+
+- One that computes for over 200 ms moves to a thread of its own, so it keeps nobody else's query out.

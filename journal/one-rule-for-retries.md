@@ -82,3 +82,19 @@ The plan was 2,000 fewer lines in `dedup` and `ingest`. It is about 370, without
 ## What is left
 
 The recovery still compares uploads by `HeldRows` and its ledger, since it reads only the files' ids and not their rows. One line keeps it safe beside the new rule: a row that an upload's commit left out has spent its stored copy.
+
+## The cases that two histories share
+
+In each row, two histories give the same request and the same store, so no rule can be right in both.
+
+| what arrives | one history | the other | Stratum | to avoid it |
+|---|---|---|---|---|
+| A repeat without an identity, such as one line with a time in milliseconds | Its first reply was lost | The line was logged twice | Stores it. `stratum_ingest_doubtful_records_total` counts such records | Send a key or uids |
+| A run with an identity that equals a stored run | It is a piece of a retry | A second writer with the same resource logged the same lines at the same ticks, or one block repeats itself | Leaves it out. `stratum_ingest_duplicates_by_time_total` counts these | Give each writer a `service.instance.id` |
+| A log that equals a purged one | It is a piece of a retry | A second thread logged it too | Rejects it | Give it a uid |
+| A piece without an identity, under a key that has equal rows | It is a cut or reordered retry | The key is reused, and the lines were logged twice | Stores it, but for its purged logs | Retry unchanged, or give logs uids |
+| A reordered block under a key, whose ids are lost. Some of its logs have no row, and other rows of that key lie between those of the rest | It is a retry, and its first try rejected those logs | The first try rejected others, and this block is new | Stores it | Give logs uids |
+| A log under a key that equals a purged row from below level 3, whose block had no identity. That row kept only a hash of its whole request | The request had this key, and this is a piece of it | It had another key, and this log is new | Stores it | Purge again. It ends when those rows expire |
+| Two logs that each equal a row from below feature level 3, whose ids are lost | `a c b` was stored, and `a c` is a piece of it | `a b c` was stored, and `a c` is new | Leaves them out, and counts them | |
+| The same without certain times, for rows from level 1 whose ids have expired | The same | The same | Stores them | Both end when those rows expire |
+| A block under a key, between whose rows from level 1 lie others of that key | The key had the blocks `a c` and `b d` | It had `a b c d`, and `a c` is new | Stores it | The same |

@@ -55,3 +55,7 @@ The imitation of Ceph earned its keep too: it answers 500 more readily than Ceph
 ## Not known
 
 Whether R2 counts *refused* PUTs against a name's rate (the leader's probe sends two at once); how GCS enforces its limit in bursts; any of Azure's or Google's sign-in flows; and Azure's hierarchical namespace.
+
+## Telling the bucket's reply from a gateway's
+
+- A gateway's page can come with a 200 too. So a reply counts only if it has a content type and a length of ETag that the bucket is known to give. The reply to a PUT must have no body, and must have its MD5 as its ETag or name its encryption or generation. Otherwise a listing must show the object.

@@ -94,3 +94,13 @@ Still wrong:
 ## A round that ended just too early
 
 Once the simulated workload had changed, seed 11 of `nodes_that_are_cut_off_together_are_not_ready_within_5_s` failed. The first guess was that the second renewal was seen too late, and a longer wait for it changed nothing. A trace showed the cause: a round ended after 2.8 s of silence, just short of the 3 s that make a holder out of reach, and the next ended after 4.9 s. A round now waits for the rest of that silence too, for up to 0.9 s.
+
+## The thresholds as built
+
+- A node whose requests are slow times a read of the bucket, and asks up to four peers to do the same. It is unhealthy (*sick*, in logs and metrics) if a peer is over twice as fast and 100 ms faster, or has a leader while it has none.
+- A slow read does not count while its own work fills its processor. A query node is also unhealthy if it is busy, can get under half of its cores, and most of those peers can get twice as many. A quota, other programs or a hypervisor can cause that; a slower clock is not noticed.
+- A busy query node gets a fraction of its cores: It forwards its queries after about two seconds, and stops being a home after about five. It then spins on all its cores for 0.3 s in every 5, and returns once it gets 70% of them.
+- A registrar is much slower to reach than other nodes: The leader moves its shards after five slow pings in a row.
+- A flush is slow for another reason: After 4 s, that tenant's requests of over 32 KiB are refused while it has more in flight than it finishes in that time. Its writes get a 503 once 17 s and the flush interval have passed since they were decoded.
+- Freshness rests on no clock. Each ack, fresh snapshot and deletion waits for a read of the leader's lease that was sent after it began. So a leader that was paused, suspended or cut off answers nothing, deletes nothing and counts no time until it has read its lease again.
+- When the leader dies, acks resume within 6 s, and usually in 2 s. Queries get stale answers meanwhile: Another node with the `catalog` role must be running. An overloaded standby waits out the lease, which takes about 2 s of the 6. On a folder, a paused leader is replaced after about 3 s. On GCS and R2 it can take longer.

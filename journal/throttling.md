@@ -67,3 +67,9 @@ The window's follower ranks with people, since those wait for its blocks. Rankin
 - A light query that needs the very bytes that a heavy one is waiting for shares that GET. The GET moves ahead of those of panels and scans, but keeps the heavy query's rank among people's. At first [a scan's did not move at all](testing-priorities.md#found).
 - Nodes do not tell each other what they wait for, so one node's light query does not pass another's heavy one.
 - Merges queue as light queries do, and a compactor gets as large a share as a query node.
+
+## The thresholds as built
+
+- Throttles over 1% of a node's requests: For the next 10 s the node repeats no slow request, does not time the bucket, starts later merges one at a time, and gathers writes for a second. A leader then commits twice a second at most.
+- Throttles a tenth of a node's GETs: The node sends only about as many as the bucket serves, and lifts that limit 10 s after it last lowered it. People's queries go first, the light ones before the others, and wait until their timeouts. A GET of a scan or a panel that waits 10 s fails its query with a 503, as all do once the bucket has served none for as long. Writes and the catalog do not wait, except to check a retry's files.
+- Does not reply in its usual time: A request of the catalog is sent again over a new connection. So is an upload, once the first attempt has been cancelled.
