@@ -1,7 +1,7 @@
 # The design journal
 
 Each file records one decision: the problem, the options with their numbers, the wrong guesses, and why one was chosen.
-The files are history, so their figures and names are those of their day. [The manual](../README.md#the-manual) and [ARCHITECTURE.md](../ARCHITECTURE.md) describe the present.
+The files are history, so their figures and names are those of their day. [The manual](../docs/README.md) and [ARCHITECTURE.md](../ARCHITECTURE.md) describe the present.
 A benchmark script or example that they name, and that is no longer here, is in commit 27bda85b.
 
 ## Where to start
