@@ -1,7 +1,7 @@
 # Which lines of a file are the same lines
 
 `stratum ingest` sends every line at every run, and the node stores each uid once. So all depends on the uid. It must be equal for a line in a file that has grown, or was rotated, packed or copied,
-and must differ for equal lines that are different events. [docs/cli.md](../docs/cli.md#ingest) has the rule as users need it, and `crates/shipper/src/file_identity/` the code.
+and must differ for equal lines that are different events. [docs/cli.md](../docs/log-files.md) has the rule as users need it, and `crates/shipper/src/file_identity/` the code.
 
 ## How a line is read is no part of it
 
@@ -183,3 +183,31 @@ Of the mirrors' 17, 14 have only times of day, and 3 are java.util.logging's. In
 | `ids/` | 36 MiB | 49 MiB |
 
 Each line is parsed twice and has two ids to look up. Its own has a receipt, since it has no time to expire by, and its uid is 8 characters longer.
+
+## The rules as built
+
+| a file is known if it begins with all the text that was loaded, and | as after |
+|---|---|
+| has the same inode, and is unchanged or has grown | appending, renaming, an interrupted load, runs side by side |
+| the loaded file is gone or emptied, this one lies where rotation would put it, and has kept its last write to the nanosecond | logrotate's `compress`, `gzip`, `rsync -t` |
+| the loaded file is gone or emptied, this one lies where rotation would put it, and its text is *timed*. At the same path it must have grown | `copytruncate`, a program that packs its own files, a mirror |
+| has its name but for `.gz`, `.zst` or `.bak`, and has kept that time or is timed | `gzip -k`, `zcat`, `cp app.log.1 app.log.1.bak` |
+
+- Text is **timed** once its lines have stated two different dates with times, or eight different times of day to the millisecond that do not begin in a day's first minute.
+  A time that is not read, such as `2027-01-04 11:00` or one within a sentence, does not count: a program can write those again.
+  Here only LF ends a line, so a file without any counts as one line for each 256 KiB. An indented JSON array can be timed or unique, but is known only by `--state-dir`.
+- Text is **unique** once its lines' dates and times have had eight different fractions of a second, before 64 have each had a new second and a new message. It is known on any machine, in any folder and without `--state-dir`,
+  under any name that rotation could give it. `worker-1.log` and `worker-2.log` are still two programs. Replicas whose timers state the very same fractions need their own `--host`. Only the lines before it became unique need `--state-dir`, if they were loaded before that.
+- Rotation adds a counter after a dot, a date, `.old`, `.gz` or `.zst` to a name. It uses the file's own folder, or one for archives, as logrotate's `olddir` is.
+  Another folder counts only while the log has a file at its old path or a follower saw it leave, its own folder has no rotated files, and the other has no log of its name.
+- A fresh file that may be rotation's copy of one that is still there is judged once it has stood still for 2 s.
+- A file that is gone is remembered for 400 days, among the latest 10,000.
+
+A follower knows a file of timed text in two more cases than a load does, and stores only the lines from the first that differs:
+
+| the file | as after |
+|---|---|
+| has the same inode and still begins with a large part of that text, and neither the follower nor the file system saw it emptied | `touch`, a write to a full disk, a power cut that took its end |
+| has the log's whole name and a counter or a date, and was made after the follower saw that text in the log | logrotate's `copy`, a slow `copytruncate` |
+
+A file that is touched is still known if it is timed, and nothing has read it or set its mode or owner since. ext4 and XFS mostly show a replacement after `>` or `cp`, and never after `scp` or `rsync --inplace`.

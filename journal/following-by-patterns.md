@@ -1,6 +1,6 @@
 # The follower ships what its patterns name
 
-This replaces a guess in [the follower](following.md). [docs/cli.md](../docs/cli.md#following-files) has the rule for users.
+This replaces a guess in [the follower](following.md). [docs/cli.md](../docs/log-files.md#following-files) has the rule for users.
 
 ## The problem
 
@@ -64,4 +64,4 @@ On 0.3 it fails, as do the eleven other new tests of the follower and its zones.
 | One line, which is too few to be timed | 1 |
 
 To check the last three rows, 120 further histories had only timed kinds of text, no `copy`, and no such mirror. None lost a line. 15 doubled one to three, which is what a generation of those histories has within its first second, before it counts as timed.
-So every double is of a kind that [the manual](../docs/cli.md#loading-again) lists: text that may be a copy, or equal events. Those runs also had a frame after every seventh line, so they tried [joined stack traces](stack-traces.md) through 28 schemes of rotation.
+So every double is of a kind that [the manual](../docs/log-files.md#loading-again) lists: text that may be a copy, or equal events. Those runs also had a frame after every seventh line, so they tried [joined stack traces](stack-traces.md) through 28 schemes of rotation.

@@ -1,6 +1,6 @@
 # Following files
 
-`stratum ingest --follow` ships files as they grow. [docs/cli.md](../docs/cli.md#following-files) has its rules for users, and `crates/shipper/src/follow/` the code.
+`stratum ingest --follow` ships files as they grow. [docs/cli.md](../docs/log-files.md#following-files) has its rules for users, and `crates/shipper/src/follow/` the code.
 
 ## The problem
 

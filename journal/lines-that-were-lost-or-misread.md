@@ -39,3 +39,18 @@ A line that fails to parse is mended once, by quoting bare values and escaping w
 
 A printed listing against a wrong clock, a second log against quoted dates, and pino's 40 against Python's: in each, two programs can write the same bytes, so the proofs hold. Their tests now assert the side that we take (`logparse`'s `tests::doubts`).
 Python's `json.dumps` does put spaces where pino does not. That would tell most real lines apart, but any tool that reformats JSON would then change a level.
+
+## The heuristics as built
+
+- **A time** is ISO 8601 or a variant of it, one that names its month as web servers and syslog do, glog's, or a Unix time. Before it may come a level, numbers, `[fields]` or `key=value` pairs, and a name if a level follows it.
+- Summer time is obeyed. In the hour that its end repeats, the second pass begins where the times go back by over a minute. A file that begins within that hour is in the second pass if its times run on, within a minute, into the next hour or its last write.
+- Hours alone after a space, as in `11:00:00 -12 degrees`, belong to the message, unless a `[` or the line's end follows. Where most lines state no zone, so does a word such as `WEST` or `-10` that would move its line far from the one before.
+- Outside the header, a level in capitals or after `level=` counts if it is in the first 128 bytes, most lines near it have one, and those include `INFO`, or both `WARN` and `ERROR`. Where they do not, it must stand outside a sentence, or before different words.
+- A time that stands out (it is in another layout, lacks the level that most have, or comes before a number as in a listing of files) counts if it fits between those around it, or begins a further log.
+- To fit, it must be within a minute of them. A day will do if its header is a log's (it has a level, or is an access log's or syslog's), if it is one of several in order, or if it differs by just a zone's offset. Among logs that state no date, it must be within a day of the file's last write. Up to 4,096 lines wait to see whether the log resumes after them.
+- A doubtful time is not used if the node would refuse it, unless that further log has three lines or more, in order, and no pipe pauses within its first 512.
+- Python's numbers mean other levels, so a line whose seconds have a comma or 4 to 7 decimals, as Python's do, must have all of pino's or bunyan's fields.
+- Beside Datadog's `dd.service`, `dd.trace_id`, `dd.env`, `dd.version`, `ddsource` or `ddtags`, a `status` is the level. `dd.service` is the service.
+- A member `t` or `Time` may be a date of the program's own, so it is a doubtful time, unless the line is Grafana's.
+- After a pipe or a followed file has paused, a time is lent no further if it has since expired, or was a doubtful one of only one or two lines.
+- On a connection that counts its messages, a NUL before a length is text. A length before a message without a priority counts only after another counted message, or before a connection's first `<`, and only if it ends within the line.

@@ -369,7 +369,7 @@ A row now has a minor column only where that says something. The wrong guess, fr
 **`stratum-lab bench`** on `dense` and on `wide`, at a scale of 0.005 with 40 people, on 7e62735f: no answer was wrong, failed or stale.
 
 ## An upgrade from c796b1d under load
-The steps were those of [the guide](../docs/upgrading.md), [the loader](../docs/cli.md#loading-again) and the Collector, in that order.
+The steps were those of [the guide](../docs/upgrading.md), [the loader](../docs/log-files.md#loading-again) and the Collector, in that order.
 Meanwhile four clients sent seven kinds of request and repeated them, whole and cut. A program sent logs and spans through the Collector, which also tailed three files.
 `stratum ingest` loaded four growing files every 2 s. logrotate rotated the files three times. The old Collector was stopped in an outage, with requests in its queue.
 

@@ -1,6 +1,6 @@
 # Joining stack traces
 
-[docs/inputs.md](../docs/inputs.md#stack-traces) has the rules. The grammar is `crates/logparse/src/stack_traces.rs`. The last line's uid and the boundaries that are described here caused KN107, and were replaced by [an id for each line](an-id-for-each-line.md).
+[docs/inputs.md](../docs/parsing.md#stack-traces) has the rules. The grammar is `crates/logparse/src/stack_traces.rs`. The last line's uid and the boundaries that are described here caused KN107, and were replaced by [an id for each line](an-id-for-each-line.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Which trace a log belongs to
 
-[docs/inputs.md](../docs/inputs.md#the-trace-of-a-log) has the names, and `crates/logparse/src/trace_ids.rs` the code.
+[docs/inputs.md](../docs/parsing.md#the-trace-of-a-log) has the names, and `crates/logparse/src/trace_ids.rs` the code.
 
 ## The problem
 

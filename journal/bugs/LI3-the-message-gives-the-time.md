@@ -1,6 +1,6 @@
 # LI3: A number or a date in the message becomes the time
 
-- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/inputs.md#what-one-line-cannot-show) states it
+- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/parsing.md#what-one-line-cannot-show) states it
 - **Found by:** a tester of c796b1d
 - **Test:** in `stratum-logparse`, `tests::a_number_or_a_date_of_the_message_is_not_the_time`; the limit: `tests::doubts::a_time_in_the_layout_of_a_file_without_levels_is_obeyed`
 

@@ -1,6 +1,6 @@
 # A second log in one stream may get borrowed times
 
-- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/inputs.md#what-one-line-cannot-show) states it
+- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/parsing.md#what-one-line-cannot-show) states it
 - **Found by:** a tester of the fix of LI3
 - **Test:** in `stratum-logparse`, `tests::mixtures::a_second_log_in_one_stream_keeps_its_times` and `a_lone_late_line_keeps_its_time_if_its_header_is_a_logs`; the limit: `tests::doubts::lines_that_may_be_quoted_are_kept_at_the_time_before_them_and_counted`
 

@@ -1,6 +1,6 @@
 # N: pino's lines lose their level, and Python's get pino's
 
-- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/inputs.md#what-one-line-cannot-show) states it
+- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/parsing.md#what-one-line-cannot-show) states it
 - **Found by:** a reviewer of the fix of [Python's levels](fixed/N-four-small-misreadings.md)
 - **Test:** in `stratum-logparse`, the rows "pino, no base" and "Python, with host" of `tests/layouts.txt`; the limit: `tests::doubts::a_level_that_pino_could_have_written_is_pinos_and_keeps_its_number`
 

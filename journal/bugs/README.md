@@ -78,7 +78,7 @@ Found on release 0.3, or while its bugs were fixed. VA are of kinds that people 
 | [N](../following-by-patterns.md) | The follower passes over lines from a clock that is a day ahead | fixed |
 | [N](../following-by-patterns.md) | The follower misses moved files with release 0.2's state, and ignores a new login | fixed |
 | [N](../stack-traces.md) | An empty `[]` ends the reading of arrays | fixed |
-| [N](../../docs/inputs.md#otlp-logs-that-state-no-level) | Logs beyond a request's 200,000th silently get no level | fixed |
+| [N](../../docs/parsing.md#otlp-logs-that-state-no-level) | Logs beyond a request's 200,000th silently get no level | fixed |
 | [N](../small-fixes-of-inputs.md) | The audit writer retries any refusal for ever | fixed |
 | [N](../trace-ids-of-logs.md) | A host or a program named `info` outranks syslog's priority | fixed |
 | [N](../habits-in-searches.md) | `fields attributes \| sort attributes` ignores the shown map | fixed |
