@@ -71,3 +71,15 @@ sample. It fails slowly, by timing out, where a clear error would be better.
 - The secret as a bearer token in the clear, and hyper's header timeout alone: e31df6d, "Add the server: OTLP, SQL and Jaeger's
   API, and the stratum command".
 - The other two options for TLS between nodes, a timeout on the socket, and the certificates by `rcgen` were never committed.
+
+## The limits as built
+
+- OTLP clients drop their data on either status. So a write gets a 503 instead if its key is new, or has just gained `write` or the service, and the node has not loaded that yet. The node looks for such a key in its own file, and asks its peers once a second.
+- **If the file becomes invalid or goes missing, or reading it hangs,** the last good one stays in use for a minute, and `stratum_reload_failing` is 1. After that, `/ready` and every request with a key get a 503 until it is repaired. A read that hangs is tried anew every 10 s, and after an hour of that every five minutes. An unknown field makes it invalid, and `stratum key new` adds nothing to an invalid file.
+- A request that is too large for that reserve is refused, and room for its retry is taken from any tenant that holds over twice as much. For 45 s, that heavier tenant gets a 503 whenever its other requests hold half of the memory.
+- If the memory is half full in the first 3 s, its uploads that have already taken over 2 s get a 503 too.
+- The catalog checks a limited number of ids at once. A tenant that is refused because others fill that limit is admitted as soon as their current calls end.
+- **An export on a narrow link gets more time,** a minute at a time and up to an hour. In the last minute its body must have grown by 4 KiB, and 1 MiB must have arrived, either over its connection or in all of the node's bodies that are over 2 s old.
+- **At `--connections-max`,** the node makes room for a newcomer. It first closes the oldest connection that has shown no valid key, and next an idle one. Failing those, it closes one that has been busy for 2 s, if its tenant holds three quarters of the connections that other tenants leave.
+- **Unauthenticated connections** are limited on each port to 512 for each GiB of `--memory`. That includes unfinished handshakes on the peer port. At the limit, a newcomer waits up to 3 s and then evicts the oldest. While such a flood lasts, later newcomers do not wait. An eighth as many places again are kept for addresses with up to six such connections, so a flood from a few addresses holds up no others. A client that shows its key over plain HTTP/1 never waits.
+- **Requests over HTTP/2** share an eighth of `--memory` until their replies have been read. Beyond that they get a 503, or `UNAVAILABLE` over gRPC. Each connection may always have one request, and some of that memory is reserved for tenants that hold little of it.

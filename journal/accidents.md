@@ -231,3 +231,20 @@ The last story found [one bug](bugs/fixed/N-recover-forgets-part-of-a-receipt.md
 an earlier recovery, the later of two stamps, and no damaged file in the list; and it protected the ids that an abandoned attempt had listed.
 
 Records near every limit of size and count are flushed, merged, derived from and read back in `compact/src/tests/limits.rs`. Writing its cases showed that a flush could seal a lineage too large for any reader, which is now refused.
+
+## The checks as built
+
+- A query's `now` is right on every node whose own clock is, even beyond the grace period, since two clocks outvote the third. Where no two agree, it is the bucket's time without the jumps that a leader has seen it make.
+- A jump ahead while no node led looks like time that passed, so answers that depend on `now` are then stale. A store whose clocks have never agreed goes by the bucket's.
+- **A new store** has no cluster clock yet. If the bucket's clock and the first leader's disagree, it keeps what either would, but stamps logs by the bucket's. In a folder there is only one clock, and it is believed.
+- The stale limit needs some clock to have run. If such a node hears from no peer that ran throughout, nor from a bucket whose clock did, it can answer from an older snapshot than the limit allows. The answer is still marked stale.
+- It is kept for the retention, the grace period and a day, and `stratum recover` takes it in. An upload that was under way when a backup was made is not foreign.
+- Before a node follows a leader, it writes an object that the leader must read back. So a store that was moved, or that nodes reach by different endpoints or mounts, still works.
+- A running node whose endpoint is pointed at a copy adds nothing to the original, because the leader looks for each upload in its own bucket before it commits it.
+- A leader whose endpoint is pointed at an older copy finds an older lease or misses its last commit, and acknowledges nothing more. If the copy has both, the modification time of `probe/anchor`, or else of `cluster/anchor`, gives it away. No node that knew the original then leads the copy until it is restarted.
+- It is detected when a node next begins to lead, from anything that names a later version: the lease, the high-water mark under `watermark/`, a checkpoint, the node's own replica, or a data file's name. So it makes no difference if `cluster/` was put back too.
+- No version is acknowledged or read before it has a copy under `commits/`, or under `data/commits/` if it adds a row without an identity. A catalog that lacks only its last commit gets it back from there, unless an upload has begun since. Any other gap is detected.
+- If everything but `data/` was put back, the files' names and `data/commits/` show it, unless every lost commit had only records with an identity or a key.
+- To cover that case, the first leader after a start commits each such upload that an earlier leader left undecided, without the records that are stored by then. That takes a listing of the bucket, during which the node already answers.
+- A node probes the bucket before and after it takes the lease, and when a renewal lands late. The leader probes every 5 s, or every 15 s while it writes nothing.
+- Nodes know the disk by a marker, `data/.stratum-disk-…`, which the file `data.elsewhere` names. Both are made by the first write after `data/` has held a data file. A store is not protected before that.

@@ -82,3 +82,11 @@ starts at the 95th percentile gains about 25 ms at the 99th (computed). Nor did 
 
 - We first called a stream thin by its bytes, under 4 MiB. The simulation showed that this also delayed 40,000 rows a second, and raised
   the files for its last 15 minutes from 38 to 46. Rows are what a scan pays for.
+
+## The budget as built
+
+- The whole cluster has a budget of 4.4 new files for each `--flush-interval`. While it flushes fewer, a batch waits less, down to a hundredth of the interval. The budget is up to twice as large if few requests would share a file, and has 84 more files for fast SDKs.
+- It is also at least one file for every 32,000 records, which is more from 352,000 records a second on. An interval over 400 ms raises that number of records in proportion.
+- On a node that refuses most writes for lack of CPU, a batch waits at least 500 ms. While the bucket throttles, it waits at least a second, unless it is a fast SDK's.
+- While the cluster takes over 200,000 records a second, the leader sends each request of a commit twice, and ingesters send the slowest upload in twenty again. No upload to a folder is sent again, and nothing is where the bucket limits writes to a name.
+- Up to four threads then encode a file, while the registrars are asked about its ids.

@@ -99,3 +99,10 @@ The three Go programs took 14 CPU-minutes to build, 9 of them for Jaeger. The te
 - Jaeger's API as we first understood it: e31df6d, "Add the server: OTLP, SQL and Jaeger's API, and the stratum command".
 - A scan's queue sized by the machine's cores: f7cb0f8, "Let an answer be read as a stream".
 - The Collector's options are configurations, not code of ours. The attempt with utoipa was never committed.
+
+## Why the script does what it does
+
+- **It shrinks the queues while the disk is full,** to as little as 1/32, since tiny requests need more room than they count for. Senders then meet backpressure. Each change of size restarts the Collector, so programs must retry for up to 4 s.
+- **It protects the requests that were in flight at the last stop.** By itself, a starting Collector deletes them before it queues them again. With the script, it may be killed at any time.
+- **It lets a start finish before it stops the Collector.** Send SIGTERM only to the script. Under systemd, set `KillMode=mixed`.
+- By default they take half of the free room, up to 24 GiB. Without the room nothing starts. Where the disk can spare it, each gets up to 384 MiB more, for the copies that the Collector makes of large requests. A file system that copies on write, such as Btrfs or ZFS, does not keep such a reservation.

@@ -36,3 +36,31 @@ deleted. So a merge refuses a file that has values in an unknown column.
 
 Unknown fields are not carried along. An older compactor that sent back an entry without its new fields would be told that its inputs
 are gone, which is safe, but it would never finish. So a new field of an entry must stay empty until every node knows it.
+
+## What each object holds
+
+As of format 7.
+
+| in the store | what it is | its version |
+|---|---|---|
+| `cluster/charter.json` | the *manifest*: the settings, and the nodes' secret | `format`, which stands for the whole store |
+| `catalog/` | SlateDB, whose rows are Protocol Buffers: files, the newest ids, the top of the list of `ids/`, and outcomes. A checksum follows each of its manifests | the store's; SlateDB versions its own files |
+| `catalog/store/` | a copy of the manifest, under the store's id | the same |
+| `cluster/`, the rest | the leader's lease, the newest version of the catalog and that of the last recovery, sign-outs, one for each restore that ends all earlier sessions, the audit events of changes that are under way and those that a stopping node could not store, as OTLP, the syslog that a stopping node could not store, and the unknown objects that are waiting out the grace period | the store's |
+| `catalog/generations/` | after a recovery: an empty object, named by a version, which says that SlateDB is in `catalog/recovered-<version>/` | the store's |
+| `checkpoints/`, and a copy in `spare/` | the live files at one version, the settings, the history of leaders and the top of the list of `ids/`; saved before each round of deletions. Those of a recovery, and of early releases, also have ids that are not under `ids/` yet | its first byte |
+| `backup/` | only in a backup: `<number>.snapshot` has the catalog's head, live files and ids, the contents of `saved/`, `alerts/`, the sign-outs and the audit events of changes that are under way, and a checksum. The empty `<version>.begun` is written before any object of that version is copied | the store's |
+| `watermark/` | the *high-water mark*: an empty object, named by a version that was acknowledged and by the leader that wrote it | the store's |
+| `commits/` | a copy of the last commit, for recoveries. It has that commit's operations, the retention and other settings, the number of records, the latest time with which a log may have been stamped, and the live data files that are in no checkpoint. If those files are many, a few earlier copies stay and name the rest. A recovery's commit is marked as one, and names the files that it could not read | the store's |
+| `data/commits/` | the same, for a version that adds a file with a row that has no identity. The newest stays until such files are merged. It is in place of the copy in `commits/`. Stores at level 0 have both | the store's |
+| `data/` | Parquet, with a footer of ours. A merged file names its inputs, and some of the files that those came from. Each name here and under `ids/` contains a version of the catalog, and 24 bits of the id of the leader that wrote that version | the first byte of the footer |
+| `damaged/` | a recovery's copies of the damaged data files that it left out, under their own paths | none |
+| `unlisted/` | a marker for each data file that the catalog does not list and that can no longer be committed, under that file's name. It is written before each round of deletions, and by a recovery, and goes after its file. While there are markers, `unlisted/live` lists the data files that were live at some version, with a checksum. An ingester writes a marker that ends in `.abandoned` when it has refused those of the file's requests that have no id | the store's |
+| `tombstones/` | one object for each purge: for each service, its records' times, the hashes of their contents and what their ids are made from. Also the ids of those that may state no time. A recovery applies all that may have been committed | the first byte of the footer |
+| `saved/` | the last ten revisions, and the last ten that differ, of each saved search, dashboard and alert rule, as JSON | the store's |
+| `alerts/` | the states of alert rules, as JSON. At level 2 a tenant has up to sixteen objects, by the hash of a rule's name, and a `backlog-*` for each hundred finished alerts that wait for a receiver beyond what memory holds. At level 1 it has one for each search, and query nodes move those after the upgrade | the store's |
+| `log-keys/` | the keys with which `catalog/` encrypts the small data files that it holds. A purge deletes them, since SlateDB cannot be made to forget a value | the store's |
+| `ids/` | the index of ids for deduplication, as a tree. Its leaves are *segments*, with pages of sorted ids, a Bloom filter and a footer. Its inner nodes are *lists*, whose footers describe segments or other lists. Segments are merged in levels, but those of levels 32 to 47 stay as they were written. A copy of its top only tells a new leader what to prefetch. From level 1 on, the footer of a segment of short-lived ids has its generation. That is a negated time, or a plain one if release 0.2 wrote it, and the segment then lasts as long as its rows | the first field of the footer |
+| `id-copies/` | a second copy of each of those objects | the same |
+| `probe/` | small objects by which a node reads the bucket's clock, tests its conditional PUTs, times its link, and proves that it shares the leader's bucket. Also the hash of each node's public key, and the *anchor*, whose modification time tells the store from a copy | the store's |
+| `index/`, `rollup/`, `summary/`, `timeline/` | blocks, with a footer. An index's blocks also have headers, and lie where its catalog entry says that their keys belong. One whose entry does not say is read through its footer | the first byte of the footer; each kind has its own |

@@ -97,3 +97,13 @@ It keeps few of their ids in memory: see [U03](bugs/fixed/U03-recover-memory-and
 ## When more than the catalog is lost
 
 All of the above trusts the checkpoint to be the newest, and the files to be there. That is now checked, and a recovery that cannot be sure stops: see [L03](bugs/fixed/L03-recover-drops-merged-files.md) and [L07](bugs/fixed/L07-recover-without-checkpoints-doubles.md).
+
+## What a recovery goes by, as built
+
+- An old `commits/` is detected by any trace of a later version: the lease, the high-water mark, a checkpoint or a file's name. The first two follow a commit by about a second.
+- Other rows must be equal, and the files must show them to be one record: by which files they were merged from, by an id, or by the hash that each row keeps of its key, block or request. Otherwise both are kept, and the command names their files.
+- **Unacknowledged uploads may be kept,** as after any timeout. Their requests without an identity are left out if their ingester gave them up, or if the last leader was stopped cleanly and `--keep-all` is not given.
+- **Only the ids whose rows are there are kept,** so a missing record that is sent again is stored. A retry that added no record may lose its own ids, but its records are still known by the original ones.
+- **Purges hold.** A log without a key that equals a purged one in service, time and content is also taken out of any upload that is not known to be committed. It may be a lost first attempt of the purged log, or a second event, and nothing shows which.
+- **A node that you overlooked doubles nothing.** A write that it had under way gets a 503. The new catalog has another path, so a late write to the old one is never read.
+- **Earlier snapshots cannot be read,** and the grace period begins anew. The new snapshot's number is at least the bucket's time in microseconds, and above any that this store has used. It is above a copy's too, unless the bucket's clock has gone back.
