@@ -3,7 +3,7 @@
 #
 #     NAME=this-machine BUCKETS='b1 b2' SENDERS='s1' WRITERS='w1 w2' QUERIERS='q1 q2' bench/machines.sh PART [FLAG...]
 #
-# The flags go to `stratum serve`, or for the crowd to `stratum-lab bench`. No port has a key.
+# The flags go to `stratum serve`, or for the bucket and the crowd to `stratum-lab`. No port has a key.
 set -euo pipefail
 PATH=${BINARIES:-target/release}:$PATH
 listen=${LISTEN:-0.0.0.0}
@@ -11,8 +11,8 @@ listen=${LISTEN:-0.0.0.0}
 # urls PORT HOSTS: a list with commas.
 urls() { xargs printf "http://%s:$1\n" <<<"$2" | paste -sd,; }
 
-# A shard of the bucket, in memory.
-bucket() { stratum-lab s3 --listen "$listen:9000" --threads "$(nproc)"; }
+# A shard of the bucket: in memory, or with `--dir FOLDER` on a disk.
+bucket() { stratum-lab s3 --listen "$listen:9000" --threads "$(nproc)" "$@"; }
 
 # Makes and sends records as the crowd's machine tells it.
 sender() { stratum-lab sender --listen "$listen:9100"; }

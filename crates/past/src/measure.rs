@@ -64,7 +64,13 @@ pub async fn measure(args: &Args, tape: &Tape, bounds: Bounds) -> Result<Run> {
     let history = stream.cut(known_slices.count().max(1) as u64);
     let live = (stream.clone(), player.ledger.clone());
     let crowd = crowd_args(args, bounds);
-    let trial = Trial::new(&crowd, &fleet, &history, Some(past.clone()), live);
+    let trial = Trial::new(
+        &crowd,
+        &fleet,
+        std::slice::from_ref(&history),
+        Some(past.clone()),
+        live,
+    );
     let start = Instant::now();
     let cold = start..start + args.warm_up;
     let warm = cold.end..cold.end + args.duration;
@@ -105,7 +111,7 @@ pub async fn measure(args: &Args, tape: &Tape, bounds: Bounds) -> Result<Run> {
     let stream = stream.clone();
     sent.push(Sent { stream, receipts });
     let checking = Instant::now();
-    let judged = tokio::task::block_in_place(|| judge(&sent));
+    let judged = tokio::task::block_in_place(|| judge(Some(&sent)));
     eprintln!("checked the answers in {:.0?}", checking.elapsed());
     let queries = account::join(&judged.queries, &logs);
     let (cores, nodes) = args.query_cores_and_nodes()?;

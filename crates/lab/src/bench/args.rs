@@ -73,6 +73,7 @@ pub enum Preset {
     /// asking throughout. --nodes counts the writers, which have two thirds of --cores at most, and
     /// there are as many query nodes. --engineers and --dashboards count for every 24 of their cores,
     /// unless --cores is 0. --rate should be half of what the writers can merge and summarize.
+    /// With --url the nodes must be struck from outside, at the time that is printed.
     Storm,
 }
 
@@ -277,7 +278,7 @@ pub struct RigArgs {
     pub ack_timeout: Option<Duration>,
     /// Give up the run when a request has been refused for this long [default: 5m, as a Collector
     /// does].
-    #[arg(long, value_parser = parse_duration, conflicts_with = "senders", requires = "urls")]
+    #[arg(long, value_parser = parse_duration, requires = "urls")]
     pub retry_for: Option<Duration>,
     #[arg(long, default_value = "target/release/stratum")]
     #[arg(default_value_if("system", "clickhouse", "crates/lab/src/bench/clickhouse/server/run"))]

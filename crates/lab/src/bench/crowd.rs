@@ -118,11 +118,24 @@ impl Crowd {
         })
     }
 
+    pub fn fleet(&self) -> &Fleet {
+        &self.fleet
+    }
+
+    /// Of the live records.
+    pub fn ledger(&self) -> &Ledger {
+        &self.live.1
+    }
+
+    pub fn is_lifelike(&self) -> bool {
+        self.stored[0].profile.is_lifelike()
+    }
+
     /// Asks until `end`, and waits for the last answers.
     pub async fn run(self: &Arc<Self>, mut seeds: Dice, end: Instant) -> Result<Vec<Sample>> {
         let mut dice = || Dice::new(seeds.bits(), 0);
         let mut askers = JoinSet::new();
-        if self.stored[0].profile.is_lifelike() {
+        if self.is_lifelike() {
             for _ in 0..self.args.engineers {
                 askers.spawn(self.clone().investigator(dice(), end));
             }

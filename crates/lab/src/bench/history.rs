@@ -67,6 +67,15 @@ pub struct Loaded {
     _copy: Option<TempDir>,
 }
 
+impl Loaded {
+    /// Notes streams that have been sent. Nodes that were not started here keep them for the next run.
+    pub fn add(&mut self, streams: &[Stream], data: &DataArgs, args: &RigArgs) -> Result<()> {
+        self.manifest.streams.extend_from_slice(streams);
+        let folder = data.keep.as_ref().filter(|_| !args.urls.is_empty());
+        folder.map_or(Ok(()), |folder| self.manifest.write(folder))
+    }
+}
+
 pub async fn prepare(data: &DataArgs, args: &RigArgs) -> Result<Loaded> {
     let manifest = Manifest::read(data.keep.as_deref())?;
     ensure!(
@@ -112,10 +121,7 @@ pub async fn prepare(data: &DataArgs, args: &RigArgs) -> Result<Loaded> {
     };
     let top_up = top_up(&loaded.manifest.streams, kestrel::now());
     load(&loaded.rig.exporter(data.gzip), &top_up).await?;
-    loaded.manifest.streams.push(top_up);
-    if let Some(folder) = data.keep.as_ref().filter(|_| !args.urls.is_empty()) {
-        loaded.manifest.write(folder)?;
-    }
+    loaded.add(&[top_up], data, args)?;
     Ok(loaded)
 }
 

@@ -11,13 +11,13 @@ use tokio::time::{sleep, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::args::Args;
-use super::class::Alone;
+use super::class::{Alone, Classes};
 use super::crowd::Crowd;
 use super::rig::{Meters, Rig, Starts};
 use super::snapshots::Snapshots;
 use super::verdict::Answers;
 use super::{alone, kind, report, verdict};
-use crate::client::{Client, Fleet, Status};
+use crate::client::{Client, Status};
 use crate::kestrel::{self, Dice, PARTS, Stream};
 use crate::load::{self, Ledger, Receipt};
 
@@ -40,8 +40,8 @@ pub struct Run {
     pub retries: u64,
     pub silent_nodes: Vec<String>,
     /// From the first live record to the last answer and ack, and in a run without queries until
-    /// compaction settled.
-    pub meters: [Meters; 2],
+    /// compaction settled. `None` if they could not be read at the end.
+    pub meters: Option<[Meters; 2]>,
     pub metered: Duration,
     pub starts: Option<Starts>,
     pub left: Status,
@@ -89,7 +89,7 @@ pub async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Ru
         sleep(LEAD_IN).await;
         crowd.run(seeds.clone(), period.end).await
     };
-    let statuses = tokio::spawn(watch(rig.fleet.clone(), crowd.clone(), period.clone()));
+    let statuses = tokio::spawn(watch(crowd.clone(), period.clone()));
     let all_acked = CancellationToken::new();
     let snapshots = args
         .crowd
@@ -125,7 +125,8 @@ pub async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Ru
     } else {
         rig.status().await?
     };
-    let (meters, metered) = ([before, rig.meters().await?], started.elapsed());
+    let after = (rig.meters().await).inspect_err(|error| eprintln!("costs are unknown: {error:#}"));
+    let (meters, metered) = (after.ok().map(|after| [before, after]), started.elapsed());
     let mut costs_alone = Vec::new();
     if args.crowd.alone > 0 && args.crowd.engineers > 0 {
         eprintln!("asking each class alone");
@@ -164,33 +165,41 @@ pub fn minutes(period: &Range<Instant>) -> impl Iterator<Item = Range<Instant>> 
         .take_while(|it| it.end <= period.end)
 }
 
-/// Shows the store's state each minute, so that a long run that has gone wrong can be ended early.
-async fn watch(fleet: Fleet, crowd: Arc<Crowd>, period: Range<Instant>) -> Vec<Option<Status>> {
+/// Shows the store's state, the acks and the waits each minute, so that a long run that goes wrong
+/// can be ended early, and still leaves its figures.
+pub async fn watch(crowd: Arc<Crowd>, period: Range<Instant>) -> Vec<Option<Status>> {
+    let fleet = crowd.fleet().with_timeout(MINUTE / 6);
     let (fleet, mut statuses) = (fleet.with_retry_timeout(MINUTE / 6), Vec::new());
     for minute in minutes(&period).collect_vec() {
         sleep_until(minute.end.into()).await;
         let status = fleet.retry(Client::status).await.ok();
-        if let Some(Status {
-            rows,
-            files,
-            compaction_backlog,
-            ..
-        }) = &status
-        {
-            eprintln!(
-                "minute {}: {rows} records, {files} files, a backlog of {compaction_backlog}",
-                statuses.len() + 1
-            );
-        }
+        let state = status.as_ref().map_or("no node answers".to_owned(), |it| {
+            let (rows, files, backlog) = (it.rows, it.files, it.compaction_backlog);
+            format!("{rows} records, {files} files, a backlog of {backlog}")
+        });
+        eprintln!("minute {}: {state}", statuses.len() + 1);
+
+        let receipts = crowd.ledger().receipts().into_iter().flatten().flatten();
+        let acked = receipts
+            .filter(|it| minute.contains(&it.acked))
+            .collect_vec();
+        let rate = acked.iter().map(|it| it.records).sum::<u64>() / MINUTE.as_secs();
+        let (p50, p99) = report::p50_and_p99(acked.iter().map(Receipt::wait_ms));
+        eprintln!("  {rate} records/s; acks' p50/p99 ms: {p50}/{p99}");
+
         let answered = crowd.answered_in(&minute, |sample| verdict::outcome(sample, 0));
-        let waits = report::by_kind(answered.iter()).into_iter().map(|it| {
+        let rows = if crowd.is_lifelike() {
+            let classes = Classes::of(&answered.iter().collect_vec(), &[]).classes;
+            Vec::from_iter(classes.into_iter().map(|it| (it.name.into(), it.measured)))
+        } else {
+            let kinds = report::by_kind(answered.iter());
+            Vec::from_iter(kinds.into_iter().map(|it| (it.kind.name(), it)))
+        };
+        let waits = rows.into_iter().map(|(name, it)| {
+            let (p50, p99) = (it.p50_ms, it.p99_ms);
             format!(
-                "{} {:.0}/{:.0} ({} failed of {})",
-                it.kind.name(),
-                it.p50_ms.0,
-                it.p99_ms.0,
-                it.failed,
-                it.queries
+                "{name} {p50}/{p99} ({} failed of {})",
+                it.failed, it.queries
             )
         });
         eprintln!("  p50/p99 ms, unchecked: {}", waits.format(", "));

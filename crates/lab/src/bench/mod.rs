@@ -87,7 +87,7 @@ async fn benchmark(args: &Args) -> Result<Report> {
     args.check()?;
     let all_cores = rig::own_cores()?;
     let mut loaded = history::prepare(&args.data, &args.rig).await?;
-    let (rig, manifest) = (&mut loaded.rig, &mut loaded.manifest);
+    let (rig, manifest) = (&mut loaded.rig, &loaded.manifest);
     let found = rig.settle(args.data.settle_max).await?;
     rig.restart_for_measuring(&args.rig, found.bytes).await?;
     let run = measure(args, rig, &manifest.streams).await;
@@ -101,15 +101,8 @@ async fn benchmark(args: &Args) -> Result<Report> {
         stream: run.live.clone(),
         receipts: Some(run.receipts.clone()),
     });
-    if let Some(folder) = args
-        .data
-        .keep
-        .as_ref()
-        .filter(|_| !args.rig.urls.is_empty())
-    {
-        manifest.streams.push(run.live.clone());
-        manifest.write(folder)?;
-    }
+    loaded.add(std::slice::from_ref(&run.live), &args.data, &args.rig)?;
+    let manifest = &loaded.manifest;
     if run.live.records > SLOW_TO_CHECK_RECORDS {
         let report = run.report(
             &verdict::take_on_trust(args.rig.system, &run.answers.samples),

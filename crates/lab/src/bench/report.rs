@@ -45,7 +45,8 @@ pub struct Report {
     pub store: StoreReport,
     pub starts: Option<Starts>,
     pub ingest: IngestReport,
-    pub cost: CostReport,
+    /// `None` if a shard did not answer at the end.
+    pub cost: Option<CostReport>,
     /// Over the whole run: the warm-up and the final count too.
     pub wrong: usize,
     pub failed: usize,
@@ -371,34 +372,36 @@ impl fmt::Display for Report {
                 ingest.files_at_end, ingest.backlog_at_end
             )?;
         }
-        write!(
-            f,
-            "cpu:     nodes {:.2} cores, {:.0} records a CPU-second, ",
-            cost.node_cores, cost.records_per_cpu_second
-        )?;
-        writeln!(
-            f,
-            "largest {} MB; benchmark and S3 {:.2} cores",
-            megabytes(cost.node_peak_rss_bytes),
-            cost.lab_cores
-        )?;
-        write!(
-            f,
-            "bucket:  answers claim {} reads of {} MB; ",
-            cost.claimed_requests,
-            megabytes(cost.claimed_bytes)
-        )?;
-        write!(
-            f,
-            "S3 served {} of {} MB, to compaction too, ",
-            cost.served.requests,
-            megabytes(cost.served.bytes)
-        )?;
-        writeln!(
-            f,
-            "with {} SlowDowns, and took {} PUTs",
-            cost.served.slow_downs, cost.puts
-        )?;
+        if let Some(cost) = cost {
+            write!(
+                f,
+                "cpu:     nodes {:.2} cores, {:.0} records a CPU-second, ",
+                cost.node_cores, cost.records_per_cpu_second
+            )?;
+            writeln!(
+                f,
+                "largest {} MB; benchmark and S3 {:.2} cores",
+                megabytes(cost.node_peak_rss_bytes),
+                cost.lab_cores
+            )?;
+            write!(
+                f,
+                "bucket:  answers claim {} reads of {} MB; ",
+                cost.claimed_requests,
+                megabytes(cost.claimed_bytes)
+            )?;
+            write!(
+                f,
+                "S3 served {} of {} MB, to compaction too, ",
+                cost.served.requests,
+                megabytes(cost.served.bytes)
+            )?;
+            writeln!(
+                f,
+                "with {} SlowDowns, and took {} PUTs",
+                cost.served.slow_downs, cost.puts
+            )?;
+        }
         for (number, shard) in self.shards.iter().enumerate() {
             write!(
                 f,

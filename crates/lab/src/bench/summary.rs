@@ -12,8 +12,10 @@ use super::measure::{MINUTE, Run, minutes};
 use super::report::{
     self, CostReport, IngestReport, MinuteReport, Report, ShardReport, StoreReport,
 };
+use super::rig::Meters;
 use super::verdict::Verdict;
 use crate::client::Status;
+use crate::load::Receipt;
 use crate::s3::Operation;
 
 impl Run {
@@ -55,15 +57,25 @@ impl Run {
             });
             table.unwrap_or_default()
         };
-        let [before, after] = &self.meters;
-        let s3 = after.s3().since(&before.s3());
-        let node_cpu_seconds = after.node_cpu_seconds - before.node_cpu_seconds;
+        let s3 = |[before, after]: &[Meters; 2]| after.s3().since(&before.s3());
+        let cost = |meters @ [before, after]: &[Meters; 2]| {
+            let node_cpu_seconds = after.node_cpu_seconds - before.node_cpu_seconds;
+            let (s3, seconds) = (s3(meters), self.metered.as_secs_f64());
+            CostReport {
+                node_cores: node_cpu_seconds / seconds,
+                node_peak_rss_bytes: after.node_peak_rss_bytes,
+                lab_cores: (after.lab_cpu_seconds - before.lab_cpu_seconds) / seconds,
+                records_per_cpu_second: self.live.records as f64 / node_cpu_seconds,
+                claimed_requests: metered.clone().map(|outcome| outcome.requests).sum(),
+                claimed_bytes: metered.clone().map(|outcome| outcome.bytes_read).sum(),
+                served: report::reads(&s3),
+                puts: s3.sum(|operation, _| operation == Operation::Put).requests,
+            }
+        };
+        let written =
+            (self.meters.as_ref()).map_or(f64::NAN, |it| report::bytes_written(&s3(it)) as f64);
         let receipts = self.receipts.iter().flatten().flatten();
-        let (ack_p50_ms, ack_p99_ms) = report::p50_and_p99(
-            receipts
-                .clone()
-                .map(|it| (it.acked - it.due).as_secs_f64() * 1e3),
-        );
+        let (ack_p50_ms, ack_p99_ms) = report::p50_and_p99(receipts.clone().map(Receipt::wait_ms));
         let rate_in = |period: &Range<Instant>| {
             let acked: u64 = receipts
                 .clone()
@@ -77,10 +89,7 @@ impl Run {
             let kinds = due(&|due| minute.contains(due));
             MinuteReport {
                 records_per_second: rate_in(&minute),
-                ack_p99_ms: report::p50_and_p99(
-                    acks.map(|it| (it.acked - it.due).as_secs_f64() * 1e3),
-                )
-                .1,
+                ack_p99_ms: report::p50_and_p99(acks.map(Receipt::wait_ms)).1,
                 worst_everyday_p99_ms: report::worst_everyday(&kinds)
                     .map(|worst| worst.p99_ms)
                     .unwrap_or_default(),
@@ -100,11 +109,9 @@ impl Run {
                 .map(minute)
                 .collect(),
             // A stand-in in this process has no CPU time of its own.
-            shards: before
-                .shards
-                .iter()
-                .zip(&after.shards)
-                .filter(|_| after.shards.len() > 1)
+            shards: (self.meters.iter())
+                .filter(|[_, after]| after.shards.len() > 1)
+                .flat_map(|[before, after]| before.shards.iter().zip(&after.shards))
                 .map(shard)
                 .collect(),
             store: StoreReport {
@@ -124,22 +131,11 @@ impl Run {
                 ack_p50_ms,
                 ack_p99_ms,
                 retries: self.retries,
-                write_amplification: report::bytes_written(&s3) as f64
-                    / (self.left.bytes as f64 - found.bytes as f64),
+                write_amplification: written / (self.left.bytes as f64 - found.bytes as f64),
                 files_at_end: self.left.files,
                 backlog_at_end: self.left.compaction_backlog,
             },
-            cost: CostReport {
-                node_cores: node_cpu_seconds / self.metered.as_secs_f64(),
-                node_peak_rss_bytes: after.node_peak_rss_bytes,
-                lab_cores: (after.lab_cpu_seconds - before.lab_cpu_seconds)
-                    / self.metered.as_secs_f64(),
-                records_per_cpu_second: self.live.records as f64 / node_cpu_seconds,
-                claimed_requests: metered.clone().map(|outcome| outcome.requests).sum(),
-                claimed_bytes: metered.map(|outcome| outcome.bytes_read).sum(),
-                served: report::reads(&s3),
-                puts: s3.sum(|operation, _| operation == Operation::Put).requests,
-            },
+            cost: self.meters.as_ref().map(cost),
             wrong: verdict.wrong,
             failed: verdict.failed,
             silent_nodes: self.silent_nodes.clone(),

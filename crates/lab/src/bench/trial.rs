@@ -16,6 +16,7 @@ use super::args::CrowdArgs;
 use super::class::Class;
 use super::crowd::{Asker, Call, Crowd, PanelId, Sample};
 use super::kind::{self, Kind};
+use super::measure;
 use super::oracle::Sent;
 use super::past::Past;
 use super::report::{self, KindReport, Measurements};
@@ -102,15 +103,15 @@ pub struct Tally {
 }
 
 impl Trial {
-    /// `history` is stored already, and `live` is noted in its ledger as it is acked.
+    /// `stored` begins with the history, and `live` is noted in its ledger as it is acked.
     pub fn new(
         args: &CrowdArgs,
         fleet: &Fleet,
-        history: &Stream,
+        stored: &[Stream],
         past: Option<Past>,
         live: (Stream, Ledger),
     ) -> Self {
-        let (stop, stored) = (CancellationToken::new(), std::slice::from_ref(history));
+        let stop = CancellationToken::new();
         let watch = || tokio::spawn(Snapshots::watch(fleet.clone(), stop.clone()));
         Self {
             args: args.clone(),
@@ -125,17 +126,23 @@ impl Trial {
         self.crowd.run(Dice::new(seed, 1), end).await
     }
 
+    /// Shows each minute's figures as it ends.
+    pub(super) async fn show_minutes(&self, period: Range<Instant>) {
+        measure::watch(self.crowd.clone(), period).await;
+    }
+
     /// Call it before striking the node at this place in the fleet. Its queries move to the others.
     pub fn avoid(&self, node: usize) {
         self.crowd.avoid(node);
     }
 
     /// Counts the whole store, which must take no more records, and returns what checks all the
-    /// answers. That takes every core for a while, so the nodes can be stopped first.
+    /// answers. That takes every core for a while, so the nodes can be stopped first. Given nothing
+    /// that was sent, it takes every answer on trust.
     pub async fn finish(
         self,
         samples: Vec<Sample>,
-    ) -> Result<impl FnOnce(&[Sent]) -> Judged + use<>> {
+    ) -> Result<impl Fn(Option<&[Sent]>) -> Judged + use<>> {
         drop(self.watching);
         let snapshots = OptionFuture::from(self.snapshots).await.transpose()?;
         let census = join_all(kind::census().map(|question| self.crowd.call(question))).await;
@@ -145,15 +152,18 @@ impl Trial {
             snapshots: snapshots.unwrap_or_default(),
         };
         let args = self.args;
-        Ok(move |sent: &[Sent]| {
-            let verdict = verdict::judge(System::Stratum, sent, &answers, &args);
+        Ok(move |sent: Option<&[Sent]>| {
+            let verdict = match sent {
+                Some(sent) => verdict::judge(System::Stratum, sent, &answers, &args),
+                None => verdict::take_on_trust(System::Stratum, &answers.samples),
+            };
             let calls = answers.samples.iter().flat_map(|sample| &sample.calls);
             let calls = calls.chain(&answers.census);
             let exact = calls.filter(|call| verdict::exact_reply(call).is_some());
             let tally = Tally {
                 wrong: verdict.wrong,
                 failed: verdict.failed,
-                checked: exact.count() - verdict.unchecked,
+                checked: sent.map_or(0, |_| exact.count() - verdict.unchecked),
                 has_census: answers.census.iter().all(|call| call.reply.is_ok()),
             };
             let query = |(sample, measured): (&Sample, _)| Query {

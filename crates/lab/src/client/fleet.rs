@@ -42,6 +42,10 @@ impl Fleet {
         }
     }
 
+    pub fn retry_timeout(&self) -> Duration {
+        self.retry_timeout
+    }
+
     /// How long each attempt may take.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self {

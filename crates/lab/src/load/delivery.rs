@@ -37,6 +37,11 @@ pub struct Receipt {
 }
 
 impl Receipt {
+    /// From when it was due.
+    pub fn wait_ms(&self) -> f64 {
+        (self.acked - self.due).as_secs_f64() * 1e3
+    }
+
     pub(super) fn due(slice_due: Option<Instant>, part: usize) -> Option<Instant> {
         Some(slice_due? + STAGGER * part as u32)
     }

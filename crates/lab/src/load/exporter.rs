@@ -78,7 +78,7 @@ impl Exporter {
         self.retries.load(Relaxed)
     }
 
-    /// How many of this process's own attempts were refused for overload.
+    /// How many attempts were refused for overload.
     pub fn overloads(&self) -> u64 {
         self.overloads.load(Relaxed)
     }
@@ -106,7 +106,8 @@ impl Exporter {
     ) -> Result<Vec<(usize, Receipt)>> {
         let delivery = match self.senders.get(slice as usize % self.processes()) {
             Some(sender) => {
-                sender::order(sender, &self.fleet, self.gzip, stream, slice, due).await?
+                let (fleet, overloads) = (&self.fleet, &self.overloads);
+                sender::order(sender, fleet, self.gzip, stream, slice, due, overloads).await?
             }
             None => {
                 deliver(

@@ -8,7 +8,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
@@ -22,8 +22,8 @@ use super::delivery::{ATTEMPT_TIMEOUT, Delivery, Receipt, deliver, otlp};
 use crate::client::{Client, Fleet};
 use crate::kestrel::Stream;
 
-/// Longer than a request is retried.
-const ORDER_TIMEOUT: Duration = Duration::from_secs(600);
+/// Beyond the time for which a request is retried.
+const ORDER_MARGIN: Duration = Duration::from_secs(300);
 const ORDER_ATTEMPTS_MAX: u32 = 10;
 const ORDER_PAUSE: Duration = Duration::from_secs(1);
 
@@ -41,6 +41,7 @@ struct Order {
     slice: u64,
     /// `None` is at once.
     due_in: Option<Duration>,
+    retry_for: Duration,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,6 +56,7 @@ struct Passage {
 struct Report {
     passages: Vec<Passage>,
     retries: u64,
+    overloads: u64,
     raw_bytes: u64,
 }
 
@@ -90,14 +92,15 @@ async fn carry_out(
         };
         known.get_or_insert_with(connect).1.clone()
     };
-    let unreported_overloads = AtomicU64::new(0);
+    let fleet = fleet.with_retry_timeout(order.retry_for);
+    let overloads = AtomicU64::new(0);
     let delivery = deliver(
         &fleet,
         otlp(order.gzip),
         &order.stream,
         order.slice,
         order.due_in.map(|wait| ordered + wait),
-        &unreported_overloads,
+        &overloads,
     );
     let Delivery {
         receipts,
@@ -115,6 +118,7 @@ async fn carry_out(
     Ok(Json(Report {
         passages: receipts.into_iter().map(passage).collect(),
         retries,
+        overloads: overloads.into_inner(),
         raw_bytes,
     }))
 }
@@ -127,6 +131,7 @@ pub(super) async fn order(
     stream: &Stream,
     slice: u64,
     due: Option<Instant>,
+    all_overloads: &AtomicU64,
 ) -> Result<Delivery> {
     let (ordered, urls) = (
         Instant::now(),
@@ -142,11 +147,13 @@ pub(super) async fn order(
         stream: stream.clone(),
         slice,
         due_in: None,
+        retry_for: fleet.retry_timeout(),
     };
     let mut attempts = 0;
     let Report {
         mut passages,
         retries,
+        overloads,
         raw_bytes,
     } = loop {
         attempts += 1;
@@ -166,6 +173,7 @@ pub(super) async fn order(
         (passages.iter_mut()).for_each(|it| it.sent_after_order = Duration::ZERO);
     }
     let replied = Instant::now();
+    all_overloads.fetch_add(overloads, Relaxed);
     let receipt = |Passage {
                        part,
                        records,
@@ -192,7 +200,10 @@ pub(super) async fn order(
 
 /// The outer error is the network's, and the inner one the sender's.
 async fn call(sender: &Client, order: &Order) -> reqwest::Result<Result<Report>> {
-    let request = sender.post("/slice").timeout(ORDER_TIMEOUT).json(order);
+    let request = sender
+        .post("/slice")
+        .timeout(order.retry_for + ORDER_MARGIN)
+        .json(order);
     let reply = request.send().await?;
     Ok(match reply.status().is_success() {
         true => Ok(reply.json().await?),

@@ -15,6 +15,7 @@ use hyper::service::service_fn;
 use hyper::{Request, Response};
 use reqwest::Body;
 use tokio::net::TcpListener;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::listening::{bind, listen, serve};
 use super::pages;
@@ -85,9 +86,12 @@ impl Router {
     }
 
     /// Numbered folders, like `data/3f/`, are dealt out in turn. The first shard holds everything
-    /// else.
+    /// else, but for ids: they have too few folders to fill many shards evenly, so they go by name.
     fn shard_of(&self, path: &str) -> &str {
         let (family, prefix) = locate(path);
+        if family == Family::Ids {
+            return &self.shards[xxh3_64(path.as_bytes()) as usize % self.shards.len()];
+        }
         let folder = prefix
             .rsplit('/')
             .nth(1)
@@ -97,7 +101,9 @@ impl Router {
     }
 
     fn only_shard_under(&self, path: &str) -> Option<&str> {
-        (locate(path).1 == locate(&format!("{path}deeper/")).1).then(|| self.shard_of(path))
+        let (family, prefix) = locate(path);
+        (family != Family::Ids && prefix == locate(&format!("{path}deeper/")).1)
+            .then(|| self.shard_of(path))
     }
 
     async fn list(&self, head: &Parts, query: &pages::Query) -> io::Result<Response<Body>> {

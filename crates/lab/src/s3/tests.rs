@@ -263,6 +263,16 @@ async fn a_router_makes_one_bucket_of_its_shards() {
         2
     );
 
+    let ids = Vec::from_iter((100..160).map(|n| Path::from(format!("p/ids/0/{n}"))));
+    for key in &ids {
+        store.put(key, "x".into()).await.unwrap();
+    }
+    assert!(held().await.iter().all(|held| *held > 1105));
+    assert_eq!(list("p/ids/0").await.unwrap(), ids);
+    futures::future::try_join_all(ids.iter().map(|key| store.delete(key)))
+        .await
+        .unwrap();
+
     shards[2]
         .control()
         .set_faults(&Faults {

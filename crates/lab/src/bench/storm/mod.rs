@@ -13,6 +13,8 @@
 //! With another `--incident` there is no backlog, the rate stays, and nothing is killed. One query node
 //! is slow in the third phase, or the bucket is throttled.
 //!
+//! With `--url` it meets nodes that are running already, which someone else must strike.
+//!
 //! Then compaction may catch up, the whole store is counted, and the answers are checked.
 
 mod report;
@@ -21,16 +23,19 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::try_join_all;
+use chrono::DateTime;
+use futures::future::{FutureExt, try_join_all};
 use tokio::time::sleep_until;
 use tokio_util::sync::CancellationToken;
 
 use super::args::{Args, CrowdArgs, Incident, RigArgs};
+use super::history::{self, Loaded};
 use super::oracle::Sent;
 use super::past::Past;
-use super::rig;
-use super::trial::Trial;
-use crate::cluster::{Cluster, NodeSpec, Store};
+use super::trial::{Judged, Trial};
+use super::{SLOW_TO_CHECK_RECORDS, rig};
+use crate::client::Fleet;
+use crate::cluster::{Cluster, Node, NodeSpec, Store};
 use crate::kestrel::{self, Profile, Stream, nanos};
 use crate::load::{self, Exporter, Ledger};
 use crate::s3;
@@ -107,8 +112,8 @@ pub async fn run(
     add_past: impl AsyncFnOnce(&s3::Server) -> Result<Option<Past>>,
 ) -> Result<()> {
     ensure!(
-        args.rig.urls.is_empty() && args.rig.nodes >= 2,
-        "the storm starts its own nodes, at least two of each kind"
+        !args.rig.urls.is_empty() || args.rig.nodes >= 2,
+        "the storm needs at least two nodes of each kind"
     );
     let report = tokio::select! {
         report = storm(args, add_past) => report?,
@@ -128,22 +133,18 @@ async fn storm(
     args: &Args,
     add_past: impl AsyncFnOnce(&s3::Server) -> Result<Option<Past>>,
 ) -> Result<Report> {
-    let (all_cores, writers) = (rig::own_cores()?, args.rig.nodes);
-    let bucket = s3::Server::start(s3::Config::default())?;
-    let mut cluster = start_nodes(&args.rig, &bucket).await?;
-    let past = add_past(&bucket).await?;
-    let (ingesters, queriers) = (cluster.fleet("ingest"), cluster.fleet("query"));
-    let (seed, rate) = (args.data.seed, args.data.rate);
-    let records = rate * HISTORY.as_secs();
-    let history = Stream::history(seed, records, HISTORY, kestrel::now()).of(Profile::Wide);
-    load::load(&Exporter::new(&ingesters, false), &history).await?;
+    let all_cores = rig::own_cores()?;
+    let (mut nodes, stored, past) = Nodes::prepare(args, add_past).await?;
+    let (queriers, seed, rate) = (nodes.queriers(), args.data.seed, args.data.rate);
     rig::settle(&queriers, args.data.settle_max).await?;
 
     let (start, start_time) = (Instant::now(), kestrel::now());
     let phases = Phases::from(start, args.crowd.duration);
     let whole = start..phases.after.end;
     let sender = |stream: Stream, period: &Range<Instant>| Sender {
-        exporter: Exporter::new(&ingesters, args.data.gzip).holding(args.data.in_flight_max),
+        exporter: nodes
+            .exporter(args.data.gzip)
+            .holding(args.data.in_flight_max),
         stream,
         ledger: Ledger::default(),
         period: period.clone(),
@@ -172,35 +173,17 @@ async fn storm(
     }
 
     let of_live = (live.stream.clone(), live.ledger.clone());
-    let query_cores = cluster.nodes[writers..].iter().map(|it| it.spec.cpus.len());
-    let crowd = crowd_for(query_cores.sum(), &args.crowd);
-    let trial = Trial::new(&crowd, &queriers, &history, past.clone(), of_live);
+    let crowd = crowd_for(nodes.query_cores(), &args.crowd);
+    let trial = Trial::new(&crowd, &queriers, &stored, past.clone(), of_live);
     let directing = async {
-        let cpu_seconds = |cluster: &Cluster| -> f64 {
-            let usages = cluster.nodes[..writers].iter().map(|it| it.usage());
-            usages.map(|usage| usage.cpu_seconds).sum()
-        };
-        // Summaries begin some 30 s after their rows, so the first half costs too little.
-        let half = (phases.calm.end - start) / 2;
-        sleep_until((start + half).into()).await;
-        let before = cpu_seconds(&cluster);
-        sleep_until(phases.calm.end.into()).await;
-        let calm_cores = (cpu_seconds(&cluster) - before) / half.as_secs_f64();
-        let mut killed = 0;
-        match args.rig.incident {
-            Incident::Surge => {
-                sleep_until(phases.storm.start.into()).await;
-                killed = kill_a_third(&mut cluster, &trial).await?;
+        match &mut nodes {
+            Nodes::Own(cluster, bucket) => direct(args, cluster, bucket, &trial, &phases).await,
+            Nodes::Running(_) => {
+                let time = DateTime::from_timestamp_nanos(storm_time);
+                eprintln!("strike the nodes at {time}");
+                Ok(0.0)
             }
-            Incident::SlowNode => {
-                sleep_until(phases.storm.start.into()).await;
-                let _slow = cluster.nodes[writers].slow_down(SLOW_NODE_SPEED);
-                sleep_until(phases.storm.end.into()).await;
-            }
-            Incident::ThrottledBucket => throttle(&bucket.control(), &phases).await?,
-            Incident::None => {}
         }
-        anyhow::Ok((calm_cores, killed))
     };
     eprintln!(
         "measuring for {}, with {} engineers and {} dashboards",
@@ -208,37 +191,150 @@ async fn storm(
         crowd.engineers,
         crowd.dashboards
     );
-    let (mut sent, samples, (calm_cores, killed)) = tokio::try_join!(
+    let (mut sent, samples, survivors_capacity, ()) = tokio::try_join!(
         try_join_all(senders.iter().map(|sender| sender.send())),
         trial.ask_until(seed, whole.end),
-        directing
+        directing,
+        trial.show_minutes(whole.clone()).map(Ok)
     )?;
     let left = rig::settle(&queriers, args.data.settle_max).await?;
     let drained_in = (left.compaction_backlog == 0).then(|| whole.end.elapsed());
     let judge = trial.finish(samples).await?;
-    for node in &mut cluster.nodes {
-        if let Some(status) = node.exit_status() {
-            eprintln!("a node ended ({status}):\n{}", node.log_tail());
+    let streams = Vec::from_iter(sent.iter().map(|it| it.stream.clone()));
+    nodes.leave(args, &streams)?;
+
+    let report = |judged: &Judged| {
+        Report::of(&Seen {
+            incident: args.rig.incident,
+            phases: &phases,
+            judged,
+            senders: &senders,
+            live: &live,
+            quiet: &quiet,
+            survivors_capacity,
+            drained_in,
+        })
+    };
+    if streams[0].records > SLOW_TO_CHECK_RECORDS {
+        eprintln!("NOT CHECKED YET:\n{}\nchecking", report(&judge(None)));
+    }
+    rig::move_to(&all_cores)?;
+    let of_past = past.iter().flat_map(|past| &past.streams);
+    sent.extend(of_past.chain(&stored).map(Sent::before));
+    Ok(report(&tokio::task::block_in_place(|| judge(Some(&sent)))))
+}
+
+/// What the storm meets.
+enum Nodes {
+    /// The writers come first, and then as many query nodes.
+    Own(Box<Cluster>, s3::Server),
+    /// Those of `--url`.
+    Running(Box<Loaded>),
+}
+
+impl Nodes {
+    /// Also returns what they hold, the history first.
+    async fn prepare(
+        args: &Args,
+        add_past: impl AsyncFnOnce(&s3::Server) -> Result<Option<Past>>,
+    ) -> Result<(Self, Vec<Stream>, Option<Past>)> {
+        if !args.rig.urls.is_empty() {
+            let loaded = history::prepare(&args.data, &args.rig).await?;
+            let stored = loaded.manifest.streams.clone();
+            return Ok((Self::Running(loaded.into()), stored, None));
+        }
+        let bucket = s3::Server::start(s3::Config::default())?;
+        let cluster = start_nodes(&args.rig, &bucket).await?;
+        let past = add_past(&bucket).await?;
+        let (nodes, records) = (
+            Self::Own(cluster.into(), bucket),
+            args.data.rate * HISTORY.as_secs(),
+        );
+        let history =
+            Stream::history(args.data.seed, records, HISTORY, kestrel::now()).of(Profile::Wide);
+        load::load(&nodes.exporter(false), &history).await?;
+        Ok((nodes, vec![history], past))
+    }
+
+    fn queriers(&self) -> Fleet {
+        match self {
+            Self::Own(cluster, _) => cluster.fleet("query"),
+            Self::Running(loaded) => loaded.rig.fleet.clone(),
         }
     }
-    let survivors = cluster.nodes[..writers].iter().map(|it| it.spec.cpus.len());
-    let surviving_cores = survivors.sum::<usize>() * (writers - killed) / writers;
-    drop((cluster, bucket));
 
-    rig::move_to(&all_cores)?;
-    let stored = past.iter().flat_map(|past| &past.streams);
-    sent.extend(stored.chain([&history]).map(Sent::before));
-    let judged = tokio::task::block_in_place(|| judge(&sent));
-    Ok(Report::of(&Seen {
-        incident: args.rig.incident,
-        phases: &phases,
-        judged: &judged,
-        senders: &senders,
-        live: &live,
-        quiet: &quiet,
-        survivors_capacity: rate as f64 / calm_cores * surviving_cores as f64,
-        drained_in,
-    }))
+    fn exporter(&self, gzip: bool) -> Exporter {
+        match self {
+            Self::Own(cluster, _) => Exporter::new(&cluster.fleet("ingest"), gzip),
+            Self::Running(loaded) => loaded.rig.exporter(gzip),
+        }
+    }
+
+    /// 0 if they were not set aside here.
+    fn query_cores(&self) -> usize {
+        match self {
+            Self::Own(cluster, _) => cores_of(&cluster.nodes[cluster.nodes.len() / 2..]),
+            Self::Running(_) => 0,
+        }
+    }
+
+    /// Ends those that were started here. The others keep what was `sent`.
+    fn leave(self, args: &Args, sent: &[Stream]) -> Result<()> {
+        match self {
+            Self::Own(mut cluster, bucket) => {
+                for node in &mut cluster.nodes {
+                    if let Some(status) = node.exit_status() {
+                        eprintln!("a node ended ({status}):\n{}", node.log_tail());
+                    }
+                }
+                drop((cluster, bucket));
+                Ok(())
+            }
+            Self::Running(mut loaded) => loaded.add(sent, &args.data, &args.rig),
+        }
+    }
+}
+
+fn cores_of(nodes: &[Node]) -> usize {
+    nodes.iter().map(|it| it.spec.cpus.len()).sum()
+}
+
+/// Brings the incident about. Returns the records a second that the surviving writers can take, at
+/// what a record cost in the calm.
+async fn direct(
+    args: &Args,
+    cluster: &mut Cluster,
+    bucket: &s3::Server,
+    trial: &Trial,
+    phases: &Phases,
+) -> Result<f64> {
+    let (writers, start) = (args.rig.nodes, phases.calm.start);
+    let cpu_seconds = |cluster: &Cluster| -> f64 {
+        let usages = cluster.nodes[..writers].iter().map(|it| it.usage());
+        usages.map(|usage| usage.cpu_seconds).sum()
+    };
+    // Summaries begin some 30 s after their rows, so the first half costs too little.
+    let half = (phases.calm.end - start) / 2;
+    sleep_until((start + half).into()).await;
+    let before = cpu_seconds(cluster);
+    sleep_until(phases.calm.end.into()).await;
+    let calm_cores = (cpu_seconds(cluster) - before) / half.as_secs_f64();
+    let mut killed = 0;
+    match args.rig.incident {
+        Incident::Surge => {
+            sleep_until(phases.storm.start.into()).await;
+            killed = kill_a_third(cluster, trial).await?;
+        }
+        Incident::SlowNode => {
+            sleep_until(phases.storm.start.into()).await;
+            let _slow = cluster.nodes[writers].slow_down(SLOW_NODE_SPEED);
+            sleep_until(phases.storm.end.into()).await;
+        }
+        Incident::ThrottledBucket => throttle(&bucket.control(), phases).await?,
+        Incident::None => {}
+    }
+    let surviving_cores = cores_of(&cluster.nodes[..writers]) * (writers - killed) / writers;
+    Ok(args.data.rate as f64 / calm_cores * surviving_cores as f64)
 }
 
 /// In proportion to the query nodes' cores, before any die. With no cores set aside it is as given.

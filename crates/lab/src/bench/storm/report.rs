@@ -89,7 +89,7 @@ impl Report {
         let oldest_panel = |period: &_| judged.oldest_panel(period).map(|it| it.as_secs_f64());
         let phase = |(name, period): (&'static str, &Range<Instant>)| {
             let due = quiet.iter().filter(|it| period.contains(&it.due));
-            let waits = due.map(|it| (it.acked - it.due).as_secs_f64() * 1e3);
+            let waits = due.map(Receipt::wait_ms);
             PhaseReport {
                 name,
                 acked_per_second: rate_in(&all, period),
