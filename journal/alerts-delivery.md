@@ -33,7 +33,7 @@ A stored rule is read without that check (`parse_stored`). Otherwise an upgrade 
 ## Backlogs
 
 - A damaged backlog was deleted with a warning in the log. It now raises `StratumRuleFailed`, and is deleted a minute later. Raising that for each rule of the shard was turned down: nobody knows whose alerts it had, and 3,000 rules would give 190 failures. It has the `rule` `alerts/backlog`.
-- [TW12](bugs/TW12-a-backups-snapshot-holds-every-backlog.md): backlogs are left out of backups. Copying them as objects of their own would need a kind of object that a purge rewrites and a delivery deletes. They are finished alerts that one receiver has refused for long, and the rules' histories are in the backup. The second listing, which caught alerts on their way into a backlog, is gone too.
+- [TW12](bugs/fixed/TW12-a-backups-snapshot-holds-every-backlog.md): backlogs are left out of backups. Copying them as objects of their own would need a kind of object that a purge rewrites and a delivery deletes. They are finished alerts that one receiver has refused for long, and the rules' histories are in the backup. The second listing, which caught alerts on their way into a backlog, is gone too.
 
 ## Nothing noticed a node that reaches no receiver
 

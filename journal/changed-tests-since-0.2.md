@@ -11,7 +11,7 @@ The list was made from every changed or removed line of test code, and from a co
 |---|---|---|
 | `a_dead_receiver_keeps_no_alert_from_the_others_and_is_shown` | Was weaker; mended | It now runs only at feature level 1. At level 2 the two new tests have every receiver down, or forget what the sound one heard. So nothing showed there that a sound receiver hears all beside a dead one, or that a rule fails when the bucket refuses a backlog. [Two further tests](bugs/N-a-dead-receiver-blocks-the-others.md) now show both |
 | `known_issue_the_secret_of_a_backup_reaches_the_live_catalog` | Was removed; mended | Its successor is stricter at level 2, and `known_issue_before_an_upgrade_the_secret…` makes the same calls at level 1. No test shows [KN51](bugs/fixed/KN51-a-backups-secret-follows-the-catalog.md) in a folder |
-| `known_issue_a_document_that_is_edited_after_a_purge_keeps_its_value` | Stricter, but **half of [CV22](bugs/CV22-a-purged-value-stays-in-old-revisions.md) has no such test** | It passes, at 36 timings. CV22's known issue shows only a word beside other terms. Mend: purge the value of a group that still fires, and seek it in `alerts/` |
+| `known_issue_a_document_that_is_edited_after_a_purge_keeps_its_value` | Stricter, but **half of [CV22](bugs/fixed/CV22-a-purged-value-stays-in-old-revisions.md) has no such test** | It passes, at 36 timings. CV22's known issue shows only a word beside other terms. Mend: purge the value of a group that still fires, and seek it in `alerts/` |
 | `a_term_that_only_narrows_it_is_not_erased`, and `nor_is_it_beside_a_term_without_a_value…` | **Weaker, with the product** | They demanded that `alice prod`, `service:web alice`, `bob prod -dev` and `carol visa` empty a revision that has only the rare word. Now [a text must quote every term](bugs/fixed/TS6-a-purge-reads-other-services-files.md), even a negated one, or an id. [All their cases are back](bugs/fixed/UB2-a-hosts-name-passes-for-an-id.md), and that demand is a known issue. What must be spared is tested as strictly, and more exactly. Release 0.2 erased no revision at all |
 | `a_file_that_was_moved_out_of_the_patterns_while_it_was_down…` | **Weaker, by an easier input** | It demanded that another program's `app.2.log` stays unread beside the rotated `app.1.log`. That file now has other names, since the follower takes it for a generation. In one run on each, the current command shipped it, and those of 9b607ce3 and 0.2 did not. It trades that for a loss ([CV8](bugs/CV8-what-the-follower-loses.md)). Mend: keep the old input as a known issue |
 | `a_foreign_record_costs_a_limited_shipper_no_other`, and the Collector's `a_service_that_the_key_may_not_write_costs_no_other` | Rightly removed with their change, but **their refusals went too** | The first also demanded a 403 and no row, on the bulk API and Loki's, and a 429 or a 503 beside a broken file of keys. Its known issue fails as expected even if the foreign document is stored. In a run, both routes gave a mixed request a 403 and stored nothing. Mend: demand that in a test of its own |
@@ -140,8 +140,8 @@ It never excuses a loss: an acknowledged log needs a live row or a tombstone. A 
 |---|---|---|
 | A log without a name is not checked for doubles, or for returning from a purge, in cuts `Anywhere`, nor in `Prefixes` once anything has expired | **Wider than its reason** | Only a piece without an identity, or with new neighbours, may double. But that is a quarter of the seeds and much of another, whatever was sent. That hid [TU2](bugs/fixed/TU2-a-piece-takes-an-older-blocks-stamps.md), which is fixed and has a test of its own. Mend: excuse only a log whose piece lacks a stored neighbour |
 | A purged line may return once a rule has passed its row | **Excuses a break of V73** | Release 0.2 kept such records out ([TU1](bugs/fixed/TU1-purged-lines-return-in-another-reading.md)). A line is excused even under its own service. Logs without a name are no longer excused so |
-| A seed with leaders of 0.2 has no lines, and no recovery | **Hides a known bug** | That is a third of the seeds, and just where [TI1](bugs/TI1-a-retry-with-another-level.md) still loses logs. An outside fuzzer's loss there, at an unchanged level, has no test and no known cause |
-| `Prefixes` begins each block with a uid, and has no log with a stated time | Hides a known bug | So none of its logs is refused, and it cannot meet [TQ7](bugs/TQ7-a-log-beside-a-refused-one-is-doubled.md), which has a test of its own |
+| A seed with leaders of 0.2 has no lines, and no recovery | **Hides a known bug** | That is a third of the seeds, and just where [TI1](bugs/fixed/TI1-a-retry-with-another-level.md) still loses logs. An outside fuzzer's loss there, at an unchanged level, has no test and no known cause |
+| `Prefixes` begins each block with a uid, and has no log with a stated time | Hides a known bug | So none of its logs is refused, and it cannot meet [TQ7](bugs/fixed/TQ7-a-log-beside-a-refused-one-is-doubled.md), which has a test of its own |
 | `BetweenBlocks` has no changing observed time | Right | That makes another block |
 
 It also has its own copy of the ingester's steps, and loses no ids.
@@ -179,7 +179,7 @@ No Python test changed, and the web's tests only gained cases. The first table h
 | The sweep of SQL statements | The claim holds | One log in 53 has no severity, so a node parses its body, as 040acfe7 did (J24). A payment's JSON then gives it a `user.id`, which the statements read and the reference lacks. It should send `Stratum-Parse: off`. That the wrong answers are the very same on both releases was not checked by a run |
 | [KN90](bugs/KN90-the-sweep-of-counts-disagrees.md)'s sweep of counts | The claim holds, and the copy is as strict | Its buckets now go on as the manual's do. A null `step_ms` counts as an absent one did, and only histograms use it. `Stratum-Parse: off` stores the rows that the reference has (J24), so it says nothing of parsed logs. Its questions, seeds and comparison are the same. The three mends were run together, so nothing shows which explains each of the 11 differences |
 | The sweep of SQL forms | The claim holds, and the copy is as strict | One log in eight has no severity, so a node parses its body (J24). One body has `"ms": 3`, which is just the extra `00:00:00.003` of both wrong answers. The copy only adds `Stratum-Parse: off`. Its author ran the 209 statements again, and all agreed. The other seven groups had agreed before, and were not run again |
-| [The record's check of V82](bugs/TQ1-the-judge-leaves-out-the-trail.md) | The claim holds, and the copy is as strict | A backup names the rows of all tenants, and the judge's tenants lack `_audit`. The copy adds the restored trail's count, before it changes anything, and still demands equality. It can fail falsely, if the restored store has by then stored an event that the backup held as written ahead. The run that failed was not counted again |
+| [The record's check of V82](bugs/fixed/TQ1-the-judge-leaves-out-the-trail.md) | The claim holds, and the copy is as strict | A backup names the rows of all tenants, and the judge's tenants lack `_audit`. The copy adds the restored trail's count, before it changes anything, and still demands equality. It can fail falsely, if the restored store has by then stored an event that the backup held as written ahead. The run that failed was not counted again |
 | The record's reading of version 3 | A little weaker | Its copy passes over `@jaeger@warnings` in every answer, where only a stale or shortened one may have it. Mend: pass over it only there |
 
 ## Promises

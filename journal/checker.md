@@ -362,3 +362,33 @@ No record was lost or doubled and no answer was wrong in any run.
 **Seen, and not promised either way:** while the bucket's clock was 30 hours behind, a search of the last hour gave an empty 200, since `now` follows the bucket. The judge leaves such ranges out.
 
 **My own mistake.** The first short run of accidents was called vacuous because no cache reached its disk. That scenario has no faults of the cache, so it is no longer asked to.
+
+## The scenarios as built
+
+Three nodes serve the clients, beside some that only compact. Two of the three distribute every scan that they can (`--fan-out-above 0`), so faults strike distributed scans too. The third has no cache and scans alone, so that it meets damaged objects.
+
+**`mixed`** is the default. Its nodes require keys. Two tenants write and read with the same words, trace ids and idempotency keys, and at times the same bytes. A third never writes, and must never be shown anything. Other clients have no key, or a wrong one. One node's cache disk flips bytes throughout.
+
+**`accidents`** adds these clients and faults, with a `--grace` of 40 s. It needs the mock S3 server.
+
+- Retries that differ from the first attempt. Several batches are regrouped into other requests or cut into overlapping pieces, and sent to any nodes, at once or seconds apart. Each record must be stored once.
+- New records that look like retries, but fall just short of an identity. Every copy must be kept. A repeat that barely has one must be counted as rejected, and a true retry may be counted so only if its timestamps are not precise.
+- Counts of words, phrases and values, also negated, by SQL, by `/values` and by every kind of histogram. A run of over 2M records fails unless `EXPLAIN ANALYZE` shows that one of them used a summary.
+- Five accidents, each while nodes are killed or paused: the bucket's clock is up to 400 days off, conditional PUTs are ignored, `cluster/` is deleted, an older `catalog/` is put back, and the retention is cut to an hour and raised again.
+- A bucket that throttles, and SQL workers that are killed in the middle of a statement.
+
+**`oddities`** has faults that should only cost time: a link to the bucket of 0.1 to 2 MB/s, connections that die silently, a gateway that answers with its own 404 or page, a lease that vanishes and returns, and clocks that jump.
+Requests are retried with their keys reordered, in the other encoding, and across a change of the retention. It too has a `--grace` of 40 s, and needs the mock.
+
+**`shuffles`** adds a client that joins spans to their parents, joins logs to spans, and counts distinct traces. Every large statement runs on all nodes (`--shuffle-above 1`), while workers and nodes are killed, paused and cut off. A run fails unless some shuffle was answered and some was interrupted.
+
+Each of these flags adds a workload:
+
+| flag | what it does |
+|---|---|
+| `--removals` | A tenant's records are a third kept, a third purged, and a third expired by a rule that is set after the first fault. It resends them at any time, and counts them at one snapshot from rollups, summaries and rows |
+| `--alerts` | A tenant saves searches, and logs lines that each trip an alert rule. The webhook refuses one notification in four |
+| `--shippers` | A tenant sends plain lines, bulk documents, Loki's streams, unparsed logs with uids, and spans. Some are late, any may be retried, and a few are purged. Its users refresh the same panels with exact and rounded bounds, so nodes share and reuse answers. A third of them may see only some services |
+| `--backups` | Backups to a folder run throughout, and every other one is killed. Each finished one is served and counted, is sent the last hundred requests of `--shippers` again, and is counted once more |
+
+Two runs that need their faults named: `--scenario accidents --kinds lost-derived,store-throttles,rival-compactors,kill-node,kill-leader --faults 15` loses derived objects for good in a throttled bucket, and `--scenario accidents --kinds lost-catalog,kill-leader,store-lost-replies,twin-requests --faults 12` loses the catalog under load. With `--fan-out-above 16MiB` only those scans are distributed that would be by default.

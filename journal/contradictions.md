@@ -22,7 +22,7 @@ A review of commit c796b1d found 28 pairs of sentences that could not both be tr
 | X14 | `--service` | Reworded: it is for lines that name none |
 | X15 | the exit code of `recover --keep-all` | Reworded: 3 only if some doubt is left |
 | X16 | `random()` in a nested correlated subquery | [Open](bugs/N-right-answers-became-refusals.md#still-open). The table of refusals now has it |
-| X17 | a tail has no gap, even after a restore | [Fixed](bugs/N-a-restore-reuses-snapshot-numbers.md#the-cure-of-bare-numbers) |
+| X17 | a tail has no gap, even after a restore | [Fixed](bugs/fixed/N-a-restore-reuses-snapshot-numbers.md#the-cure-of-bare-numbers) |
 | X18 | a node that is cut off refuses after 45 s | [Impossible](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md#still-open) for a machine that was frozen with all its clocks, unless no cut-off node answers at all |
 | X19 | a node stays under `--memory` | Open for [128 MiB](bugs/N-smallest-node-passes-its-memory.md), [a small leader](bugs/U11-floods-and-unfinished-bodies.md#still-open) and [fragmentation](bugs/N-the-leader-grows-in-a-soak.md). guarantees.md names all three |
 | X20 | acks stay above 80% under overload | [Open](bugs/N-acks-fall-under-overload.md#still-open) on a busy machine |

@@ -290,8 +290,8 @@ These are of the fixes up to c796b1d. Each bug's file has the rest.
 | With `deploy/collector.yaml`, the Collector takes 5.6% of a core to watch 100 idle files, where it took 2.7%. It reads a half-made copy that matches `include` from its start, and keeps up to 8,192 files open | [fingerprints](bugs/fixed/N-the-collector-takes-two-files-for-one.md) |
 | `stratum ingest` stores again an older, shorter copy of a file without times, if that file was loaded first and is gone. Its notes gain the field `starts` | [equal openings](bugs/N-equal-openings-of-a-file.md) |
 | Where merges shared an input, `recover --keep-all` writes their outputs again, and keeps the inputs. It may double rows of a lost file that three recoveries have cut | [merges](bugs/N-keep-all-doubles-records.md) |
-| `stratum ingest` makes a query for each request with lines whose zone an older build would have misread, unless they are over a day newer than its first load of that name. It waits 20 s once if they fail. Its notes gain the file `first-load` | [zones](bugs/N-ingest-ignores-a-stated-zone.md) |
-| If it cannot query, or the line has its own uid, `stratum ingest` stores a line again, with the right time, if an older build misread its zone and left no notes. With 646a48f's notes, such lines keep their wrong times, as do those of 10 minutes more | [zones](bugs/N-ingest-ignores-a-stated-zone.md) |
+| `stratum ingest` makes a query for each request with lines whose zone an older build would have misread, unless they are over a day newer than its first load of that name. It waits 20 s once if they fail. Its notes gain the file `first-load` | [zones](bugs/fixed/N-ingest-ignores-a-stated-zone.md) |
+| If it cannot query, or the line has its own uid, `stratum ingest` stores a line again, with the right time, if an older build misread its zone and left no notes. With 646a48f's notes, such lines keep their wrong times, as do those of 10 minutes more | [zones](bugs/fixed/N-ingest-ignores-a-stated-zone.md) |
 | A search that looks like a pasted line, or has spaces round a comparison, also reads the text. `to_timestamp` of a float keeps microseconds. An unknown name of an enum in OTLP/JSON is named in `partial_success` | [pasted lines](bugs/fixed/N-a-pasted-line-misses-itself.md), [floats](bugs/fixed/N-a-floats-last-bit-shows.md), [enums](bugs/fixed/N-an-unknown-enum-name-is-dropped.md) |
 | A request with a record that is too old waits for a read of the lease, and gets a 503 without a leader. So does `GET /api/v1/retention`. A search for a trace's id without `from` waits for one more such read | [old retention](bugs/fixed/N-rejected-by-an-old-retention.md) |
 | If the bucket's clock and the leader's were both ahead for a whole grace, a node whose own is too rejects records by that time until both are set right, not just the bucket's. The heartbeat gains a field | [clock behind](bugs/fixed/N-too-old-while-the-clock-is-behind.md) |
@@ -307,7 +307,7 @@ These are of the fixes up to c796b1d. Each bug's file has the rest.
 | The lease and the heartbeat gain a field, a running time. Earlier releases ignore it | [a clock's step at a freeze](bugs/N-a-clock-set-back-at-a-freeze.md) |
 | A query that a peer fails to answer is offered to up to two more. A reply breaks off if its peer is silent for 5 s | [paused peers](bugs/fixed/N-a-query-waits-for-a-paused-peer.md) |
 | An SQL worker that a signal has paused for about 5 s is killed | [paused workers](bugs/fixed/N-a-paused-worker-holds-its-statement.md) |
-| Cursors end in a version and its epoch, and nodes of earlier releases refuse them. On a node that has not seen its version, a cursor from before a change of leader costs a call to the leader. Without one it waits up to 15 s, and is then a 503 | [restores](bugs/N-a-restore-reuses-snapshot-numbers.md) |
+| Cursors end in a version and its epoch, and nodes of earlier releases refuse them. On a node that has not seen its version, a cursor from before a change of leader costs a call to the leader. Without one it waits up to 15 s, and is then a 503 | [restores](bugs/fixed/N-a-restore-reuses-snapshot-numbers.md) |
 | A pasted line with a filter other than `service:` beside it, and a search of four or more words and `key=value` pairs, read the text of rows that the filter would have ruled out | [ends of lines](bugs/fixed/N-a-pasted-lines-ends-are-filters.md) |
 | `code:[1 TO 5]`, `!word` and `count(level:error)` are refused. `'a b'` is a phrase | [other languages](bugs/fixed/N-other-languages-syntax-is-misread.md) |
 | A retry of a request that the same node has acknowledged waits for a batch and for the leader, and is a 503 without one | [undone requests](bugs/fixed/N-an-ingester-remembers-an-undone-request.md) |
@@ -398,7 +398,7 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | `collector.sh` restarts the Collector for a new link to an included file, and to lower its queues' size on a full disk. It takes about 2% of a core, and 8% with 3,000 files. In an outage it kills the Collector for that, after 2 to 13 s. After a start the Collector sends some empty requests: 3,116 held the queue up for 6 s. `STRATUM_HAS_LINKS` is gone: without the script, a link must be in `exclude` | [N](bugs/fixed/N-the-collector-reads-a-file-and-its-link.md), [N](bugs/fixed/N-small-requests-outgrow-the-collectors-reserve.md), [CL4](bugs/CL4-the-collector-loses-its-queue.md) |
 | **Formats and protocols** | |
 | **The store's format is 4, and there is no way back.** A node with the `catalog` role raises it when it starts, and no earlier release starts on it from then on | [RC13](bugs/fixed/RC13-an-old-node-leads-an-upgraded-store.md) |
-| **Snapshots' numbers skip to 16 digits** after a recovery, and whenever a leader starts without having followed another. Nodes of c796b1d then refuse them | [RC8](bugs/fixed/RC8-snapshot-numbers-repeat-after-recover.md), [N](bugs/N-a-restore-reuses-snapshot-numbers.md) |
+| **Snapshots' numbers skip to 16 digits** after a recovery, and whenever a leader starts without having followed another. Nodes of c796b1d then refuse them | [RC8](bugs/fixed/RC8-snapshot-numbers-repeat-after-recover.md), [N](bugs/fixed/N-a-restore-reuses-snapshot-numbers.md) |
 | Names of files have 40 random bits, not 64. The ledger and each checkpoint keep up to 1,024 epochs, not 64, and after a recovery up to 10 bytes for each file that it saw. A commit's copy gains about 35 bytes | [RC2](bugs/fixed/RC2-a-second-sync-is-lost.md), [N](bugs/fixed/N-recover-forgets-how-far-logs-were-stamped.md) |
 | A flushed file's lineage lists its equal lines and its logs' former ids. A merged file's names its ancestors, in up to 20 KiB | [N](bugs/N-one-stored-line-cancels-two.md), [N](bugs/fixed/N-a-recovery-doubles-a-retry-across-the-upgrade.md), [N](bugs/fixed/N-a-backup-misses-a-merge.md) |
 | The bucket has `probe/anchor`. A folder has `cluster/challenge`, which any node writes that has lost a running leader, and `.stratum-owner` in each directory that it links to | [N](bugs/N-endpoint-pointed-at-a-copy.md), [AC2](bugs/fixed/AC2-a-cut-off-node-stays-ready.md), [N](bugs/fixed/N-a-copy-shares-a-linked-folder.md) |
@@ -414,7 +414,7 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | While the file of keys lists none, an export with a key gets a 503, where it got a 401. A change of keys or of the certificate is taken up half a second later | [N](bugs/fixed/N-a-rewritten-file-of-keys-drops-logs.md) |
 | An ack over HTTP has the header `Stratum-Ack`, and the reply to an export `Stratum-Age-Max` | [CL1](bugs/fixed/CL1-the-wrong-port-says-yes.md), [LI3](bugs/LI3-the-message-gives-the-time.md) |
 | Both ports answer every route. A request to a gRPC path that is not gRPC gets a 415. Without keys, `/metrics` and a change of the retention get a 403 on the port of `--grpc` | [CL1](bugs/fixed/CL1-the-wrong-port-says-yes.md), [N](bugs/fixed/N-the-port-for-grpc-administers.md) |
-| A query's body of over 20,000 JSON values is a 400. No route takes a tenth as many. A cursor of commit e3ae1b8 gets a 410, not a 400, and the 410 has other words | [AC4](bugs/fixed/AC4-requests-and-replies-pass-the-memory.md), [RC14](bugs/fixed/RC14-old-indexes-and-cursors-after-an-upgrade.md), [N](bugs/N-a-restore-reuses-snapshot-numbers.md) |
+| A query's body of over 20,000 JSON values is a 400. No route takes a tenth as many. A cursor of commit e3ae1b8 gets a 410, not a 400, and the 410 has other words | [AC4](bugs/fixed/AC4-requests-and-replies-pass-the-memory.md), [RC14](bugs/fixed/RC14-old-indexes-and-cursors-after-an-upgrade.md), [N](bugs/fixed/N-a-restore-reuses-snapshot-numbers.md) |
 | **SQL refuses what is not on its lists** of functions, casts, syntax, types and comparisons. Shifts, `to_hex`, powers of decimals and lists of lists give PostgreSQL's answer or a 400, so `1 << 40` needs a cast. A power of a column is still the nearest float. A name that starts with `#` needs quotes, and a dense union is a 400 | [the lists](sql-lists.md), [SQ3](bugs/fixed/SQ3-lists-get-arrows-casts.md), [N](bugs/fixed/N-syntax-and-types-are-misread.md), [N](bugs/fixed/N-four-types-differ-from-postgresql.md), [N](bugs/fixed/N-a-hash-sign-starts-an-alias.md), [N](bugs/fixed/N-widths-and-powers-go-too-far.md), [AC4](bugs/fixed/AC4-requests-and-replies-pass-the-memory.md) |
 | **Some SQL answers have another form.** A list as text is `{a,b}`, bytes as text are `\x61`, and a view of lists is a list. A sum or an average of differences of times is an interval, over Flight SQL too. `round` of an integer is a float or a decimal. The column of `generate_series(…) AS n` is `n`. `0x10` is a number, and any number that is cast to a timestamp counts seconds | [SQ3](bugs/fixed/SQ3-lists-get-arrows-casts.md), [SQ7](bugs/fixed/SQ7-results-have-other-types.md), [AC4](bugs/fixed/AC4-requests-and-replies-pass-the-memory.md), [N](bugs/fixed/N-syntax-and-types-are-misread.md) |
 | A term that is a mistake before `stats` is one after it. A pasted line that is no valid query is a 400 only if no row in the range has it. `ERROR: \| stats count()`, or `ERROR:` and a space, is read as `ERROR:` alone is. A pattern's `query` may have its term first | [SE3](bugs/fixed/SE3-where-after-stats.md), [N](bugs/fixed/N-a-slip-beside-a-time-of-day.md), [N](bugs/fixed/N-a-step-changes-a-line-that-ends-in-a-colon.md), [SE4](bugs/fixed/SE4-joined-text-reads-differently.md) |
@@ -426,7 +426,7 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | **`stratum ingest` reads lines otherwise,** and rows that are stored keep their reading. A level in the message is none. JSON lines keep more attributes, and their own spelling in `severity_text`. Whole Unix seconds from before the retention are stored at their arrival, with a notice | [LI1](bugs/fixed/LI1-a-name-is-taken-for-the-level.md), [LI2](bugs/fixed/LI2-a-programs-field-beats-its-loggers.md), [LI3](bugs/LI3-the-message-gives-the-time.md) |
 | `stratum ingest` refuses to load through a Collector, and asks a node of an earlier release for `/ready` after each export. It waits for a node that is overloaded when a load starts, and for a rotated file that ends within a line. Notes that cannot be updated end the run with 5 | [CL1](bugs/fixed/CL1-the-wrong-port-says-yes.md), [FI8](bugs/fixed/FI8-a-load-gives-up-under-a-write-limit.md), [FI7](bugs/fixed/FI7-half-a-line-of-a-file-with-a-counter.md), [FI1](bugs/fixed/FI1-equal-lines-of-different-files.md) |
 | On ext4, `stratum ingest` has a new file of up to 1 MiB written out, to ask for its first block. A short file without dates that has grown, and is fetched into its place without its time, is stored again. Its notes gain fields, which 831e09a ignores | [N](bugs/N-equal-openings-of-a-file.md#a-third-pass) |
-| It stores bytes that are no text and have no archive's signature, spelt `\xNN`, where it left them out. It sends `2.0` as text. After an upgrade from c796b1d it stores the replicas' lines that were left out | [N](bugs/fixed/N-text-is-left-out-as-noise.md), [N](bugs/fixed/N-json-times-and-numbers-are-misread.md), [N](bugs/N-replicas-lack-lines-after-the-upgrade.md) |
+| It stores bytes that are no text and have no archive's signature, spelt `\xNN`, where it left them out. It sends `2.0` as text. After an upgrade from c796b1d it stores the replicas' lines that were left out | [N](bugs/fixed/N-text-is-left-out-as-noise.md), [N](bugs/fixed/N-json-times-and-numbers-are-misread.md), [N](bugs/fixed/N-replicas-lack-lines-after-the-upgrade.md) |
 | While it loads a pipe, `stratum ingest` takes up to 9 s to obey SIGTERM, SIGHUP or a first Ctrl-C | [N](bugs/fixed/N-ctrl-c-drops-the-end-of-a-pipe.md) |
 | In SQL, a text column beside a number in `CASE` or `UNION` [is a 400](bugs/fixed/N-numbers-become-texts-in-a-case.md). `concat` writes a boolean as `t` or `f`, and the text of `round(x, n)` has all its places. An integer literal beyond 64 bits is a decimal. `round(decimal, n)` has `n` places in every plan, and an average of a wide decimal has 16. `array_agg(DISTINCT …)` and `string_agg(DISTINCT …)` sort, and their statements are not shuffled | [N](bugs/fixed/N-numbers-have-other-digits.md), [N](bugs/fixed/N-a-rounded-decimal-changes-its-type.md), [N](bugs/fixed/N-distinct-values-come-in-any-order.md) |
 | A row that came under a key, or a log without a uid whose block has no certain times, has 8 or 13 more characters in `_types`, which came to about one byte once compressed. Earlier releases pass over them. A flush's lineage and a merge's gain fields, and so do heartbeats | [RC3](bugs/RC3-recover-drops-one-of-two-histories.md#cost), [N](bugs/fixed/N-a-backup-misses-a-merge.md) |

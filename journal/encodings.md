@@ -64,3 +64,16 @@ As of format 7.
 | `id-copies/` | a second copy of each of those objects | the same |
 | `probe/` | small objects by which a node reads the bucket's clock, tests its conditional PUTs, times its link, and proves that it shares the leader's bucket. Also the hash of each node's public key, and the *anchor*, whose modification time tells the store from a copy | the store's |
 | `index/`, `rollup/`, `summary/`, `timeline/` | blocks, with a footer. An index's blocks also have headers, and lie where its catalog entry says that their keys belong. One whose entry does not say is read through its footer | the first byte of the footer; each kind has its own |
+
+### Details that a reader of these objects must know
+
+- A flushed file may end with row groups of its late rows, in which the order of services starts again.
+- The catalog and the copy of a commit may name a flushed file in place of its ids, which are then in that file's lineage. With several shards of ids, bits 32 to 37 of a name under `ids/` give the shard.
+- The last version of the catalog, and the copy of its commit, may hold the bytes of small data files that were uploaded beside them. A new leader or a recovery uploads any that the bucket lacks.
+- The head's row begins with a zero byte, but at level 0, so that a release without levels cannot decode it.
+- A checkpoint from below level 2 does not say which ids of blocks and pairs may have expired, so a recovery takes it that any may have.
+
+A data file's footer and its catalog entry list the hashes of up to 256 keys that hold a list or a map. Without that list any key may, so a search for a field looks for members under each.
+A summary of logs counts the rows whose times are not whole seconds, and likewise for each resolution. Without those counts, any of its rows may have such a time.
+
+A summary notes which letters each template's numbers and ids had. Without that note, a regular expression reads the bodies of its times, until they expire.

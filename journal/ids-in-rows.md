@@ -2,7 +2,7 @@
 
 ## The problem
 
-Where ids are lost, a retry is compared with the stored rows and the tombstones of its time. A record that states no time has another at each try, so only its id can find it. A recovery and a purge could work that id out from the row of a log with a uid. They could not for a record that came under a key, or that is known by its place ([OP9](bugs/OP9-a-resend-after-a-salvage-undoes-a-purge.md)). And without a recovery nobody read the rows at all ([KN31](bugs/KN31-timeless-ids-have-one-copy.md)).
+Where ids are lost, a retry is compared with the stored rows and the tombstones of its time. A record that states no time has another at each try, so only its id can find it. A recovery and a purge could work that id out from the row of a log with a uid. They could not for a record that came under a key, or that is known by its place ([OP9](bugs/fixed/OP9-a-resend-after-a-salvage-undoes-a-purge.md)). And without a recovery nobody read the rows at all ([KN31](bugs/fixed/KN31-timeless-ids-have-one-copy.md)).
 
 ## What the column holds
 

@@ -83,7 +83,7 @@ The soak and the retries shared their cores with other work at times. The rest h
 | 64020 | `--scenario overload --duration 60s` | 1 | 14.3M | 347 | passed |
 | 64021 | `--scenario overload --duration 60s` | 1 | 13.8M | 390 | **failed** `OverloadRate` |
 
-- **64002 and 64014** found [a tail that got a 503 without waiting for a leader](bugs/N-a-restore-reuses-snapshot-numbers.md#review). On f26ac6a, which has the fix and is the last change to the server, both seeds passed. The other runs were not repeated there.
+- **64002 and 64014** found [a tail that got a 503 without waiting for a leader](bugs/fixed/N-a-restore-reuses-snapshot-numbers.md#review). On f26ac6a, which has the fix and is the last change to the server, both seeds passed. The other runs were not repeated there.
 - **64013 is the judge's mistake.** A node that had been cut off from the leader for 16 s refused a Flight query, as [it should](../docs/guarantees.md). The judge took the fresh answers that a peer had given for it as a sign that it had had a leader.
   A second engineer confirmed that from the history, but found the replacement less strict, since it did not check which node was cut off. So the judge is unchanged, and can fail so again. A fault's record would have to name its nodes.
 - **64019 and 64021** acked [72% and 79% of their peak](bugs/N-acks-fall-under-overload.md#still-open), and 64020 89%. A build shared the cores of 64021 for under a minute, but 64019's overload had ended by then.

@@ -4,7 +4,7 @@
 
 A node stores up to 1 MiB of a record. The Collector has acknowledged a record before a node sees it, so a rejection is a silent loss. Release 0.3 therefore cut records in the Collector, with 170 lines of `transform/size`.
 
-The Collector cannot measure protobuf, and no statement reaches a span's links. Four rounds of estimates did not converge ([CV27](bugs/CV27-the-collector-drops-large-or-early-logs.md), [TF1](bugs/fixed/TF1-the-collector-cuts-records-that-fit.md), [TT1](bugs/fixed/TT1-links-and-names-beside-a-cut.md), [TZ7](bugs/fixed/TZ7-the-collector-cuts-spans-near-the-limit.md)). The last cut 22 of 101 random logs and 24 of 120 spans that fitted, and dropped any record whose links or resource were large.
+The Collector cannot measure protobuf, and no statement reaches a span's links. Four rounds of estimates did not converge ([CV27](bugs/fixed/CV27-the-collector-drops-large-or-early-logs.md), [TF1](bugs/fixed/TF1-the-collector-cuts-records-that-fit.md), [TT1](bugs/fixed/TT1-links-and-names-beside-a-cut.md), [TZ7](bugs/fixed/TZ7-the-collector-cuts-spans-near-the-limit.md)). The last cut 22 of 101 random logs and 24 of 120 spans that fitted, and dropped any record whose links or resource were large.
 
 TF1 had turned down cutting on the node, since the Collector's requests must then be larger: 16 MiB in place of 1. That needs nginx's `client_max_body_size`, which the manual demanded already, and a wider link for a backlog of large requests. Both costs are real, and both are smaller than the losses.
 

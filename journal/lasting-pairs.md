@@ -49,7 +49,7 @@ Its story and seeds are unchanged. That demand has moved to `no_retry_undoes_a_p
 | WT3 | The two property tests above have no excuse |
 | WT8 | The checker sends late cut retries through accidents in `make test`. The stories of the window still have 40 seeds |
 | WT10 | The two cases that might have had a fix are proved impossible, as KN28 and CV4. Their tests assert the side that is taken |
-| WT13 | Scattered logs under a reused key are tried again, with lost ids too. The ten doubles are a known issue of [KN31](bugs/KN31-timeless-ids-have-one-copy.md) |
+| WT13 | Scattered logs under a reused key are tried again, with lost ids too. The ten doubles are a known issue of [KN31](bugs/fixed/KN31-timeless-ids-have-one-copy.md) |
 | WT15 | At most 5% of runs may count a repeated log. Of 1,000 seeds, 18 do under faults and 23 under accidents. A first guess of 2% was too low |
 | WT16 | The simulated ingester no longer asks the oracle. None of the usual seeds needed it |
 | WT19 | The test waits until younger ids have expired |

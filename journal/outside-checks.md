@@ -262,7 +262,7 @@ Four sets were added, for what the recorder barely touches. Tenants share one re
 
 | | what happened on 3207f60 | on a working build with fixes for 35 and 36 |
 | --: | --- | --- |
-| 35 | [A restored store used its snapshots' numbers again](bugs/N-a-restore-reuses-snapshot-numbers.md): a tail skipped 140 of 400 new lines in silence, and pages mixed two histories | Cursors and `--follow` are refused; a bare `snapshot` or `after` is not (61536, 61736). `tenants` held (61534) |
+| 35 | [A restored store used its snapshots' numbers again](bugs/fixed/N-a-restore-reuses-snapshot-numbers.md): a tail skipped 140 of 400 new lines in silence, and pages mixed two histories | Cursors and `--follow` are refused; a bare `snapshot` or `after` is not (61536, 61736). `tenants` held (61534) |
 | 36 | [An ingester that outlived a restore acknowledged resent requests without storing them](bugs/fixed/N-an-ingester-remembers-an-undone-request.md): 250 of 250 lines. It still left one out ten minutes later | gone (61540) |
 | 37 | [27 retries were doubled](bugs/fixed/N-both-copies-of-ids-are-lost.md) after the two copies of the ids were lost in turn. Seen once | not run |
 
@@ -288,7 +288,7 @@ No seed was run twice. The load average was about 50 to 125, and these runs shar
 | | what happened on 77ead25 |
 | --: | --- |
 | 38 | `stratum ingest` [stored a shorter copy of a file again](bugs/N-equal-openings-of-a-file.md) once the longer file had been truncated or deleted, and said so. Of five small cases (65101), four doubled 644 to 900 lines, and 3207f60 was exact in all five. In two, the file grew and was loaded between a rotation's copy and its truncation. In two, the notes knew an equal, longer file that was gone |
-| 39 | During a rolling upgrade, nodes of 3207f60 [refused the new nodes' cursors](bugs/N-a-restore-reuses-snapshot-numbers.md) with a 400 that is not retryable: 27 pages and 22 tails in 11 s, which is every such cursor that reached an old node. New nodes refused no cursor of either form, and no answer was wrong. It is a cost of the fix of 35, and [the guide](../docs/upgrading.md) warns of it, but a valid query is promised a retryable status |
+| 39 | During a rolling upgrade, nodes of 3207f60 [refused the new nodes' cursors](bugs/fixed/N-a-restore-reuses-snapshot-numbers.md) with a 400 that is not retryable: 27 pages and 22 tails in 11 s, which is every such cursor that reached an old node. New nodes refused no cursor of either form, and no answer was wrong. It is a cost of the fix of 35, and [the guide](../docs/upgrading.md) warns of it, but a valid query is promised a retryable status |
 
 The set `files` shares its notes with its earlier runs, whose lines were the same, so 65007 was probably of the second kind. A first try at a small case (65100) ran both builds on one folder of notes, and both doubled 644 lines, so it compares nothing. Its overlapping loads held.
 
@@ -421,7 +421,7 @@ A recovery of 4 MB, whose every request moved 100 kB a second, took 30 s and exi
 | 3 | [A stalled export was refused after 70 s, not 60](bugs/fixed/N-a-stalled-export-is-refused-late.md) | gone |
 | 4 | [The API's description needed no key](bugs/fixed/N-the-description-needs-no-key.md) | gone |
 | 5 | [`stratum retention` exited with 1 for every failure](bugs/fixed/N-retention-exits-with-1.md) | gone |
-| 6 | [`recover` doubled a request that was retried across the upgrade from e3ae1b8](bugs/N-recover-doubles-across-the-upgrade.md), and exited with 0 | gone |
+| 6 | [`recover` doubled a request that was retried across the upgrade from e3ae1b8](bugs/fixed/N-recover-doubles-across-the-upgrade.md), and exited with 0 | gone |
 | 7 | [A leader that woke from a freeze](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md) gave a 400 for its successor's snapshots | gone |
 | 8 | [A file that pm2 had rotated was stored again](bugs/fixed/N-a-name-from-pm2-is-another-file.md) | gone |
 | 9 | [Equal first lines of two files were stored once](bugs/N-equal-openings-of-a-file.md), even from two folders | gone |
@@ -429,11 +429,11 @@ A recovery of 4 MB, whose every request moved 100 kB a second, took 30 s and exi
 | 11 | A suspended leader whose wall clock was set back [gave an old snapshot as fresh](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md) | gone |
 | 12 | [A leader that woke from a long freeze](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md) called a file missing that its successor had rightly deleted | not seen |
 | 13 | [A killed Collector read 100 lines again](bugs/fixed/N-a-line-that-the-collector-reads-again.md) | not seen, but **still open** for lines without a date: on 1ef0c25, 100 and 240 were doubled |
-| 14 | With `catalog/` and `commits/` lost, `--keep-all` [keeps an upload of e3ae1b8 beside its retry](bugs/N-recover-doubles-across-the-upgrade.md), and exits with 3 | gone |
+| 14 | With `catalog/` and `commits/` lost, `--keep-all` [keeps an upload of e3ae1b8 beside its retry](bugs/fixed/N-recover-doubles-across-the-upgrade.md), and exits with 3 | gone |
 | 15 | As a flood of connections without a key begins, a new connection [waits 3 s for a place](bugs/N-a-query-waits-for-a-flood.md), which its query's timeout does not count. The answers were right | **still there** |
 | 16 | With both copies of the checkpoints lost, `--keep-all` [keeps an upload that was never committed](bugs/N-an-upload-outlives-its-retry.md) beside the merged file that has its records, and exits with 3. It doubled 88 batches in seed 54015 | **still there** if `commits/` is lost too. Gone from the small case with it intact, but see seed 56015 |
 | 17 | [A log that a program sends to the Collector twice is doubled](bugs/N-a-retry-to-the-collector-is-doubled.md) | **still there** for a single log; gone for a batch of 100 |
-| 18 | [A retry that was cut across the upgrade from e3ae1b8 was doubled](bugs/N-retry-cut-across-the-upgrade.md) | gone |
+| 18 | [A retry that was cut across the upgrade from e3ae1b8 was doubled](bugs/fixed/N-retry-cut-across-the-upgrade.md) | gone |
 | 19 | [`recover` exited with 0 though a file was lost with `commits/`](bugs/fixed/N-a-flush-lost-with-the-commits.md) | gone |
 | 20 | [On a folder, a paused leader kept the lead](bugs/U10-admitted-limits-of-leadership.md) | gone |
 | 21 | [A frozen leader gave an old snapshot as fresh](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md) | gone |

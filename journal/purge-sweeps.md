@@ -4,7 +4,7 @@
 
 A purge's search is never stored, since it often is the secret. But saved searches, dashboards, rules and alerts can quote that secret too. Release 0.3 tried to erase it there without being told twice, and six known issues came of that:
 
-- It guessed which term was the secret. `is_id` took a value for an id by its digits, dashes and at signs, and an id was enough alone. So `user:alice pod:web-7d9f8c6b5-x2x4z` erased all history that named the pod ([UB2](bugs/fixed/UB2-a-hosts-name-passes-for-an-id.md)), and `alice prod` left `alice` without a word ([CV22](bugs/CV22-a-purged-value-stays-in-old-revisions.md)).
+- It guessed which term was the secret. `is_id` took a value for an id by its digits, dashes and at signs, and an id was enough alone. So `user:alice pod:web-7d9f8c6b5-x2x4z` erased all history that named the pod ([UB2](bugs/fixed/UB2-a-hosts-name-passes-for-an-id.md)), and `alice prod` left `alice` without a word ([CV22](bugs/fixed/CV22-a-purged-value-stays-in-old-revisions.md)).
 - It left a mark beside a current revision, for the next editor to empty it. An edit that kept the value lost the mark ([TS4](bugs/fixed/TS4-a-backup-lacks-the-marks-of-revisions.md), [UB4](bugs/fixed/UB4-a-mark-is-lost-with-an-alternative.md), [UB10](bugs/fixed/UB10-purges-overwrite-a-mark.md)). Each attempt to hand marks on had caused another bug, since a mark cannot say what it is for.
 - An alert that was raised between the purge and its `removed` kept the value ([TW6](bugs/fixed/TW6-a-deleted-rule-forgets-a-purge.md)).
 

@@ -13,7 +13,7 @@ lost or doubled records ([E01](bugs/fixed/E01-equal-events-dropped.md) to E13). 
 | a record that occurs twice in a block | the second has another id | one id, so that a stored record cancels any number of equal ones |
 | a verdict that changes between tries | a receipt with the range of times that was stored, revised by compare and swap | a marker id for each refused record, which every retry would have to look up in a second round |
 | when an id expires | by its own time, which is its row's. One without a time has a receipt | a receipt for every id, which triples the leader's memory |
-| stores of e3ae1b8 | their ids of requests are looked up beside the new ones, and [for an hour](bugs/N-retry-cut-across-the-upgrade.md) those of blocks and records | all of them always: twice the look-ups for ever, for ids that lasted an hour |
+| stores of e3ae1b8 | their ids of requests are looked up beside the new ones, and [for an hour](bugs/fixed/N-retry-cut-across-the-upgrade.md) those of blocks and records | all of them always: twice the look-ups for ever, for ids that lasted an hour |
 
 The simulation found two faults in the first attempt, both in recovery. A file's lineage lacked the receipts that its commit had revised. And a row that was stamped on arrival was cut as a repeat of a copy that had expired.
 

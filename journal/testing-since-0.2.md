@@ -90,7 +90,7 @@ A short test of the mends, on 0bfc936c, found TV1 to TV5. Three of those were ca
 |---|---|---|
 | The 256 older outside scripts | 46e06746 | 241 hold, as on 040acfe7. The other 15 are those that did not hold there |
 | The 204 newer ones | Before the mends, lightly optimised | 197 hold. KN41, KN44, AX9 and KN64 are broken as above. OP15 is broken with 0.1 as the earlier release, as [its file](bugs/fixed/OP15-upgrade-overlooks-nodes-without-a-leader.md) expects. ID11's control [passed its memory](bugs/fixed/N-larger-receipts-pass-a-small-nodes-memory.md). FW7 broke, as below |
-| A judged record, seed 9306, at 8,000 records a second | 9eff9212 | 17.8 million records and 60 faults. Two retries were counted as rejected after both copies of the ids were lost (D12, D13), and documents known only by their `_id` were then doubled (G2). `stratum recover` ended with 3 for an unconfirmed upload, where the judge demands 0 (A7). G1 and G3 broke as always. V82 held, with [the mended judge](bugs/TQ1-the-judge-leaves-out-the-trail.md) |
+| A judged record, seed 9306, at 8,000 records a second | 9eff9212 | 17.8 million records and 60 faults. Two retries were counted as rejected after both copies of the ids were lost (D12, D13), and documents known only by their `_id` were then doubled (G2). `stratum recover` ended with 3 for an unconfirmed upload, where the judge demands 0 (A7). G1 and G3 broke as always. V82 held, with [the mended judge](bugs/fixed/TQ1-the-judge-leaves-out-the-trail.md) |
 | The same, seed 9307 | 0bfc936c | 21.5 million records and 60 faults. A7 broke in the same way, and so did G1 to G3 |
 | The sweep of SQL's forms | 46e06746 | Two of 231,562 compared statements differed. A node had parsed a JSON body without a severity, so one log had an attribute that the reference lacked. With `Stratum-Parse: off` that part holds |
 | The sweep of random statements, seed 31907 | 46e06746 | It ended twice with a segmentation fault of the script's process, and showed nothing |

@@ -1,6 +1,6 @@
 # FI3: A file without dates is stored again in a mirror, beside a newer copy, or after `scp -p`
 
-- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
+- **State:** proved: no fix is possible for what is left, and [the manual](../../docs/log-files.md#loading-again) states it
 - **Found by:** a tester of c796b1d
 - **Test:** `ingest::file_identity::tests::histories`
 
@@ -22,7 +22,7 @@ c796b1d kept no note of a file that it took for a copy, and under `copytruncate`
 ## Review
 A second engineer ran 240 random histories that upgrade from c796b1d midway: none lost lines, and the four that doubled some rotate by `copy`. Mirrors without times [doubled renumbered files](N-a-renumbered-file-in-a-mirror-is-doubled.md).
 
-A further one found [an ordinary double under `copytruncate`](N-an-archive-of-copytruncate-is-doubled-at-the-upgrade.md), which is fixed.
+A further one found [an ordinary double under `copytruncate`](fixed/N-an-archive-of-copytruncate-is-doubled-at-the-upgrade.md), which is fixed.
 
 ## How it ended
 [A file is new unless it is shown to be known](../file-identity.md#a-file-is-new-unless-it-is-shown-to-be-known) since afa2340c, which replaced the rules above. Logrotate's `copy` leaves what `copytruncate` leaves if the same lines are written again, and a file without times that grows in a mirror what a replaced one does. Both are stored again, so more of this bug is back, on purpose. Files that c796b1d read are rotated away before an upgrade.

@@ -1,6 +1,6 @@
 # KN33: `recover --keep-all` can double many records
 
-- **State:** open
+- **State:** undecidable, and [stated in the manual](../../docs/recovery.md#what---keep-all-can-double)
 - **Test:** `accidents::salvage::uploads::keep_all_keeps_an_upload_beside_its_retry_if_its_marker_is_lost_too`
 
 Independent testing found it: with `catalog/`, `checkpoints/`, `spare/` and `unlisted/` lost, 7,640 logs became 16,040, with exit code 3.

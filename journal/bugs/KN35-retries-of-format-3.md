@@ -1,6 +1,6 @@
 # KN35: A retry of what a release of format 3 stored is doubled
 
-- **State:** open
+- **State:** [a stated limit](../../docs/upgrading.md#data-from-earlier-releases)
 - **Test:** `operation::samples::a_retry_of_what_format_3_stored_is_stored_again`
 
 [The journal](../feature-level.md#what-was-deleted) has it as a cost. Format 3 is from before release 0.1.

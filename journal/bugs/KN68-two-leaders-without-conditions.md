@@ -1,6 +1,6 @@
 # KN68: If the bucket ignores conditional PUTs, two leaders can write
 
-- **State:** open
+- **State:** [a stated limit](../../docs/accidents.md#a-bucket-that-ignores-conditional-puts) of a bucket that breaks its contract
 - **Test:** `simulation::two_leaders::two_leaders_can_write_while_the_bucket_ignores_conditions`
 
 It is a known limit. No acknowledged record is lost, but the store may need `stratum recover`.

@@ -1,6 +1,6 @@
 # N: Equal lines of two writers on a cached clock are left out in silence
 
-- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
+- **State:** proved: no fix is possible for what is left, and [the manual](../../docs/deduplication.md#what-cannot-be-decided) states it
 - **Test:** `a_match_of_times_that_show_ticks_is_never_silent`, which failed with the fix switched off; `ticks_are_seen_whatever_the_least_gap`, `a_match_in_a_block_whose_neighbours_share_a_time_is_never_silent` and `matches_that_are_strewn_over_a_block_are_never_silent`, whose cases lost acknowledged lines on a real node before the fixes; the limit: `a_run_of_equal_lines_with_certain_times_is_a_retry_whoever_wrote_it`
 
 ## How it showed

@@ -1,6 +1,6 @@
 # N: A leader whose clock is set back as it is frozen gives answers older than the stale limit
 
-- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
+- **State:** proved: no fix is possible for what is left, and [the manual](../../docs/accidents.md#suspended-and-frozen-machines) states it
 - **Test:** `simulation::suspension::stale_limit::a_step_of_its_own_clock_hides_no_freeze` and `a_step_back_of_the_buckets_clock_hides_no_freeze`, and the set `woken` of [the checks from outside](../outside-checks.md#runs-on-a35a660); the limit: `a_freeze_that_the_buckets_clock_hides_ends_in_an_answer_that_is_marked_stale`
 
 ## How it showed

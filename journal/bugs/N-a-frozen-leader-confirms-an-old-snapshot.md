@@ -1,6 +1,6 @@
 # N: A leader that was frozen with all its clocks confirms an old snapshot
 
-- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
+- **State:** proved: no fix is possible for what is left, and [the manual](../../docs/accidents.md#suspended-and-frozen-machines) states it
 - **Test:** `simulation::suspension::stale_limit::a_leader_that_was_frozen_with_all_its_clocks_confirms_no_old_snapshot`, `a_leader_that_was_frozen_with_all_its_clocks_deletes_nothing`, `a_leader_has_the_time_with_its_first_snapshot_after_waking`, `queries_that_come_together_share_reads_of_the_lease`, `a_frozen_leader_that_reaches_the_bucket_keeps_the_stale_limit`, `a_frozen_follower_whose_leader_has_died_keeps_the_stale_limit`, `a_frozen_follower_that_had_long_been_in_touch_keeps_the_stale_limit`, `an_earlier_freeze_costs_no_stale_answer_after_a_short_one`, `an_earlier_jump_of_the_buckets_clock_costs_no_stale_answer`, `a_frozen_node_that_wakes_without_the_bucket_keeps_the_stale_limit`, `a_node_that_was_frozen_while_its_calls_were_failing_keeps_the_stale_limit`, `a_follower_whose_server_is_far_ahead_answers_stale`, `a_follower_whose_server_is_a_little_ahead_keeps_its_time` and `a_frozen_follower_whose_server_is_far_ahead_keeps_the_stale_limit`; the limit: `a_frozen_node_that_wakes_cut_off_from_everything_marks_its_answer_stale`
 
 ## How it showed

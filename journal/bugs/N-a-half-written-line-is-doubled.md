@@ -1,6 +1,6 @@
 # N: `stratum ingest` stores half a line, and later the whole of it
 
-- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
+- **State:** proved: no fix is possible for what is left, and [the manual](../../docs/log-files.md#a-file-that-is-still-being-written) states it
 - **Test:** `cli::files::a_line_that_is_still_being_written_is_stored_once_it_is_whole`, `a_last_line_that_ends_where_a_buffer_does_waits_until_the_file_is_finished`, `half_a_line_whose_writer_cannot_be_seen_is_stored_and_later_the_whole`
 
 ## How it showed

@@ -1,6 +1,6 @@
 # N: A long file without dates is stored again if it is touched or grows as it is renamed
 
-- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
+- **State:** proved: no fix is possible for what is left, and [the manual](../../docs/log-files.md#loading-again) states it
 - **Found by:** a tester of 08b98cd
 - **Test:** `ingest::file_identity::tests::histories`
 

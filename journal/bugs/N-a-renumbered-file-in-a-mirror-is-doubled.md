@@ -1,6 +1,6 @@
 # N: A short file that is renumbered in a mirror without times is stored again
 
-- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
+- **State:** proved: no fix is possible for what is left, and [the manual](../../docs/log-files.md#loading-again) states it
 - **Found by:** a tester of the fix of FI3
 - **Test:** `ingest::file_identity::tests::histories`
 

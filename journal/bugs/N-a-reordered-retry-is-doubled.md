@@ -1,6 +1,6 @@
 # N: Logs without a uid are doubled if a retry reorders or thins them
 
-- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
+- **State:** proved: no fix is possible for what is left, and [the manual](../../docs/deduplication.md#what-cannot-be-decided) states it
 - **Test:** `a_retry_whose_logs_are_reordered_is_stored_once`, `a_block_with_certain_times_is_known_in_any_order`, `whatever_the_order_of_its_tries_a_recovery_keeps_each_record_of_a_block_once`,
   `accidents::salvage::ids::a_reordered_retry_is_known_by_the_ids_that_a_recovery_rebuilds`, `logs_that_equal_every_other_one_of_a_stored_block_are_kept`
 

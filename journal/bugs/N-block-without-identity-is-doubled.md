@@ -1,6 +1,6 @@
 # N: A block without an identity is doubled if its 200 is lost
 
-- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
+- **State:** proved: no fix is possible for what is left, and [the manual](../../docs/deduplication.md#what-cannot-be-decided) states it
 - **Test:** `a_block_without_an_identity_is_kept_each_time_that_it_comes`
 
 ## How it showed

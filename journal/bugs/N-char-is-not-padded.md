@@ -1,6 +1,6 @@
 # N: A cast to `CHAR(n)` cuts a text, but does not pad it
 
-- **State:** partly fixed
+- **State:** partly fixed; the rest is [refused by name](../../docs/sql.md#what-is-refused)
 - **Test:** `sql::scripts::padding`, which was seen to fail with 3207f60; open: `sql::scripts::known_issue_a_short_char_that_is_mixed_with_other_texts_is_refused`
 
 ## How it showed

@@ -1,6 +1,6 @@
 # N: `stratum ingest` stores once the lines with which two generations of a file begin alike
 
-- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
+- **State:** proved: no fix is possible for what is left, and [the manual](../../docs/log-files.md#loading-again) states it
 - **Found by:** an engineer who was fixing other bugs. A reading of this file on c796b1d found the fix that was left
 - **Test:** `ingest::file_identity::tests::histories`
 

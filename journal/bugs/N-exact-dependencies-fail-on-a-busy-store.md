@@ -1,6 +1,6 @@
 # N: `/api/dependencies` fails on a few million spans
 
-- **State:** open
+- **State:** partly fixed; the rest is [a stated limit](../../docs/jaeger.md#dependencies), as KN64
 - **Found by:** an independent test
 - **Test:** of the part that is fixed, `tests::traces::calls_are_counted_as_a_join_counts_them_however_few_spans_fit_in_memory` in `stratum-query`
 

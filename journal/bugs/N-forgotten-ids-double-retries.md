@@ -1,6 +1,6 @@
 # N: After a recovery, logs without a uid are doubled when they are sent again
 
-- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
+- **State:** proved: no fix is possible for what is left, and [the manual](../../docs/recovery.md#what-holds-afterwards) states it
 - **Found by:** the random histories of copies, on b6755203. It came of [an earlier fix](fixed/RC1-lost-records-are-acknowledged.md)
 - **Test:** `accidents::resending::records_whose_ids_are_lost_are_known_by_their_rows`, `a_backup_whose_ids_are_newer_than_its_files_stores_just_what_it_lacks`, `a_lost_file_costs_the_records_of_later_ones_nothing`, `selection::tests::rows_that_have_lost_their_ids_make_a_retry_by_the_same_rule`. The first three were seen to fail with the server of 831e09a. The limit: `a_recovery_gives_a_keyed_log_without_a_time_its_id_back`
 

@@ -1,6 +1,6 @@
 # N: `stratum ingest` stores copies again that c796b1d knew
 
-- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
+- **State:** proved: no fix is possible for what is left, and [the manual](../../docs/log-files.md#loading-again) states it
 - **Found by:** a reviewer of the fix of FI1
 - **Test:** `ingest::file_identity::tests::histories`
 

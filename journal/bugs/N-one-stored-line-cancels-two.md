@@ -1,6 +1,6 @@
 # N: One stored line can cancel two equal lines of a block
 
-- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
+- **State:** proved: no fix is possible for what is left, and [the manual](../../docs/deduplication.md#what-cannot-be-decided) states it
 - **Test:** `a_piece_cancels_no_more_records_than_it_has_if_a_pair_occurs_twice_in_its_block`, `a_row_of_a_piece_is_not_repeated_by_two_equal_rows_of_its_block`,
   `no_stored_line_cancels_two`, `a_match_in_a_piece_that_repeats_its_own_logs_is_never_silent`, `a_recovery_keeps_all_the_equal_lines_of_a_block_beside_its_piece`; the limit: `a_piece_that_equals_part_of_another_is_taken_for_its_retry`
 

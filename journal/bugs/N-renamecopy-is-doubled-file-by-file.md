@@ -1,6 +1,6 @@
 # N: A file that `renamecopy` has rotated twice is stored again if it is loaded alone
 
-- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
+- **State:** proved: no fix is possible for what is left, and [the manual](../../docs/log-files.md#loading-again) states it
 - **Found by:** a reviewer of the loader's fixes, in 3 of 200 random histories; it repeated on 08b98cd
 - **Test:** `ingest::file_identity::tests::histories`
 

@@ -1,6 +1,6 @@
 # N: SQL that e3ae1b8 answered rightly was refused
 
-- **State:** partly fixed
+- **State:** partly fixed; the rest is [refused by name](../../docs/sql.md#what-is-refused)
 - **Test:** `sql::scripts::joins`, `sql::scripts::functions`, `sql::scripts::samples`, `sql::scripts::statistics`, `sql::scripts::correlated`; open: `sql::scripts::known_issue_a_draw_within_two_correlated_subqueries_is_refused`
 
 ## How it showed

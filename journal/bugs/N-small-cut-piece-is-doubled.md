@@ -1,6 +1,6 @@
 # N: A cut piece that is too small to have an identity is doubled
 
-- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
+- **State:** proved: no fix is possible for what is left, and [the manual](../../docs/deduplication.md#what-cannot-be-decided) states it
 - **Test:** `a_cut_piece_without_an_identity_is_kept_again`
 
 ## How it showed

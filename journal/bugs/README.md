@@ -4,7 +4,7 @@ One file for each bug that was found at commit e3ae1b8 or since: how it showed, 
 L loses data, E drops or doubles it on its way in, W gives a wrong answer, M harms a node or its other users, P breaks another promise, U began as a lead, and N was found while fixing the others.
 Of those found at c796b1d, RC is about copies and recovery, WR the write path, FI and LI `stratum ingest`, CL and AC clients and access, SQ SQL, SE searches, and UI the web UI. NX are of kinds that people report of other stores, and were found at 9246220c. [leads.md](../leads.md) has what is not yet a bug with a test.
 
-[The known issues](../../docs/known-issues.md) say what is true today. The files of bugs that are wholly fixed are in [fixed/](fixed/).
+[The known issues](../../docs/known-issues.md) say what is true today. The files of fixed bugs are in [fixed/](fixed/). Those here are open, were never reproduced, or have left a limit that the manual states.
 The last table names one test for each, and its file has the rest. A test named `known_issue_…` shows a known issue. It is expected to fail, and fails the build if it passes.
 [cost-of-fixes.md](../cost-of-fixes.md) has the measured costs, and [outside-checks.md](../outside-checks.md) the runs against the promises.
 
@@ -15,7 +15,7 @@ Found on release 0.3, or while its bugs were fixed. VA are of kinds that people 
 | | bug | state |
 |---|---|---|
 | [N](N-masking-misses-some-notations.md) | Masking misses a few notations | open |
-| [KN103](KN103-a-frozen-restore-harms-the-store.md) | A frozen restore can leave the catalog unusable | fixed |
+| [KN103](fixed/KN103-a-frozen-restore-harms-the-store.md) | A frozen restore can leave the catalog unusable | fixed |
 | [KN104](fixed/KN104-a-purged-log-returns-under-its-key.md) | A purged log returns in a cut retry under its own key | fixed at level 3 |
 | [KN105](KN105-a-purged-line-returns.md) | A purged line returns by syslog or `/api/v1/lines` | fixed; for syslog it is a stated limit |
 | [KN106](fixed/KN106-a-restore-revives-sessions.md) | A restore revives sessions that were signed out | fixed |
@@ -160,14 +160,14 @@ A row without a file of its own links to where it was first described. Where suc
 | [CV19](CV19-keys-alone-keep-no-trail.md) | With keys alone, a purge has no author | partly fixed; the rest is a stated limit |
 | [CV20](CV20-removal-at-the-provider-waits-for-the-session.md) | Someone who is removed at the provider keeps their session | a stated limit |
 | CV21 | A backup holds the cluster's secret | same as KN51 |
-| [CV22](CV22-a-purged-value-stays-in-old-revisions.md) | A purged value stays in the revisions of a deleted saved search | fixed |
+| [CV22](fixed/CV22-a-purged-value-stays-in-old-revisions.md) | A purged value stays in the revisions of a deleted saved search | fixed |
 | [N](fixed/N-an-emptied-revision-passes-for-a-deletion.md) | In a folder, a revision that is emptied during a listing passes for a deletion | fixed; caused by a fix |
 | [N](fixed/N-a-vague-pattern-purges-everything.md) | A purge by a pattern that nearly every text matches removes everything | fixed |
 | [CV23](CV23-a-warning-quotes-a-refused-export.md) | The warning about a refused export quotes a value | partly fixed; the rest is a stated limit |
 | CV24 | Anyone who reaches `--syslog` can write, and a node without keys trusts a local proxy that adds no header | a stated limit |
 | [CV25](CV25-looking-into-a-backup-ends-it.md) | A node that is started on a backup to look ends it as a backup | partly fixed; the rest is undecidable |
 | CV26 | A log whose uid or key recurs is taken for a retry | as promised |
-| [CV27](CV27-the-collector-drops-large-or-early-logs.md) | The supplied Collector acknowledges large and early logs that are then dropped | fixed |
+| [CV27](fixed/CV27-the-collector-drops-large-or-early-logs.md) | The supplied Collector acknowledges large and early logs that are then dropped | fixed |
 | [CV28](fixed/CV28-lokis-400-after-a-commit.md) | One expired line makes `winston-loki` store its batch again and again | fixed |
 | [CV29](CV29-a-mistyped-store-becomes-a-new-one.md) | A mistyped `--store` becomes a second store | partly fixed; the rest is undecidable |
 | [CV30](CV30-stale-answers-look-whole.md) | Stale answers of Jaeger's API look whole | partly fixed; the rest is a stated limit |
@@ -177,7 +177,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TR1](fixed/TR1-apply-fails-under-a-limited-key.md) | Under a limited key, `stratum apply` fails after 16 documents | fixed |
 | [TR2](fixed/TR2-a-followed-audit-ignores-the-value.md) | `stratum audit --asked-for VALUE --follow` prints everybody's requests | fixed |
 | [TR3](fixed/TR3-mcp-draws-zipkins-spans-wrongly.md) | MCP gives a wrong tree where a client and a server span share an id | fixed |
-| [TQ1](TQ1-the-judge-leaves-out-the-trail.md) | The outside judge leaves the audit trail out of a backup's count | no bug |
+| [TQ1](fixed/TQ1-the-judge-leaves-out-the-trail.md) | The outside judge leaves the audit trail out of a backup's count | no bug |
 | [TR4](fixed/TR4-the-sidebar-counts-a-lines-own-service.md) | After `parse json`, the sidebar counts a line's own `service`, and a click finds nothing | fixed |
 | [N](fixed/N-larger-receipts-pass-a-small-nodes-memory.md) | A retry of 800,000 logs takes a node of 512 MiB just past its memory | fixed; caused by a fix |
 | [TT7](fixed/TT7-a-killed-node-leaves-a-paused-worker.md) | A killed node can leave an SQL worker paused for ever | fixed; caused by a fix |
@@ -267,14 +267,14 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN28](N-block-without-identity-is-doubled.md) | A retry without an identity is doubled | proved impossible |
 | [KN29](N-a-retry-to-the-collector-is-doubled.md) | So is one that a program sends twice to the Collector | proved impossible |
 | [KN30](N-a-half-written-line-is-doubled.md) | A line whose unseen writer pauses within it is stored half, and then whole | proved impossible |
-| [KN31](KN31-timeless-ids-have-one-copy.md) | Retries of logs without a time are doubled if ids are lost | fixed at level 3 |
+| [KN31](fixed/KN31-timeless-ids-have-one-copy.md) | Retries of logs without a time are doubled if ids are lost | fixed at level 3 |
 | [KN32](KN32-a-recovery-doubles-a-killed-ingesters-upload.md) | A recovery doubles the last upload of an ingester that was killed | partly fixed; the rest is undecidable |
 | [KN33](KN33-keep-all-can-double-records.md) | `recover --keep-all` can double many records, with exit code 3 | undecidable |
 | [KN34](N-an-old-recover-misreads-parsed-rows.md) | Its `recover` forgets the retries of parsed logs | of release 0.1 |
 | [KN35](KN35-retries-of-format-3.md) | A retry of what a release of format 3 stored is doubled | a stated limit |
 | [KN36](fixed/KN36-a-receipt-forgets-its-third-range.md) | A grace that is longer than the retention, and a raised retention, can double a much retried request | fixed |
 | [KN37](fixed/KN37-extract-divides-as-an-integer.md) | A field of `extract` divides as an integer after a subquery | fixed |
-| [KN38](KN38-a-sum-of-unknown-width.md) | A sum whose width cannot be traced divides as an integer | fixed |
+| [KN38](fixed/KN38-a-sum-of-unknown-width.md) | A sum whose width cannot be traced divides as an integer | fixed |
 | [KN39](fixed/KN39-a-negated-list-with-slashes.md) | `-region:eu/us` excludes nothing, and says nothing | fixed |
 | [KN40](KN40-short-pasted-lines.md) | Some short pasted lines do not find themselves | partly fixed; the rest is undecidable |
 | [KN41](fixed/KN41-the-shown-sql-differs.md) | The SQL that is shown for a search gives another answer | fixed |
@@ -295,7 +295,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN56](KN56-queries-time-out-in-the-storm.md) | Queries time out in the storm benchmark: 2 to 6%, with a crowd in proportion | open |
 | [KN57](../true-rate.md) | At the full design load, everyday queries take seconds, and with exact bounds many time out | open |
 | [KN58](fixed/KN58-the-budgets-pass-the-first-alarm.md) | A query node's budgets add up to more than its first alarm, so full caches can stop and rerun large queries | fixed |
-| [KN59](../true-rate.md) | Deferring recurring searches may slow dashboards more than it helps | open |
+| [KN59](../true-rate.md) | Deferring recurring searches may slow dashboards more than it helps | ended: [standing results](../standing-results.md) replaced the deferring |
 | [KN60](fixed/KN60-busy-programs-starve-queries.md) | On a node that also ingests, any busy program starves the queries | fixed |
 | [KN61](../admission.md) | Thousands of large retries take much of an overloaded node's CPU | open |
 | [KN62](../registrars.md) | A store with one shard of ids keeps it, which limits it to about a million records a second | open |
@@ -333,8 +333,8 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN92](../testing-sign-on.md) | Limited keys have not been tried over every protocol under load | open |
 | [KN93](../testing-purges.md) | Purges of spans, and by the command and the web UI, had no independent test | open |
 | [KN94](../backup.md) | No backup has been made at the full rate | open |
-| [KN95](N-a-restore-reuses-snapshot-numbers.md) | Several guards have no test | open |
-| [KN96](N-a-slow-close-hides-an-outdated-catalog.md) | Three failures were closed on inferred causes | open |
+| [KN95](fixed/N-a-restore-reuses-snapshot-numbers.md) | Several guards have no test | open |
+| [KN96](fixed/N-a-slow-close-hides-an-outdated-catalog.md) | Three failures were closed on inferred causes | open |
 | [KN97](../testing-loader.md) | The follower has not run on XFS, btrfs, NFS or macOS | open |
 | [KN98](../id-window.md) | A late backlog with millisecond times has not been measured | open |
 | [KN99](../testing-queries.md) | The window had no independent test while short of memory | open |
@@ -373,7 +373,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [OP6](fixed/OP6-a-backup-deletes-lost-documents.md) | A backup deletes the only copy of documents that the store has lost | fixed |
 | [OP7](fixed/OP7-a-killed-backup-ends-the-way-back.md) | A killed backup raises the format of the last finished one | fixed |
 | [OP8](fixed/OP8-keep-all-deletes-a-backups-newest-files.md) | `recover --keep-all` deletes the newest files of a backup | fixed |
-| [OP9](OP9-a-resend-after-a-salvage-undoes-a-purge.md) | A resend after a recovery brings back purged logs that state no time | fixed at level 3 |
+| [OP9](fixed/OP9-a-resend-after-a-salvage-undoes-a-purge.md) | A resend after a recovery brings back purged logs that state no time | fixed at level 3 |
 | [OP10](fixed/OP10-a-resend-doubles-unnamed-kubernetes-logs.md) | A resend after a loss of ids doubles logs that 0.1 stored without a service | fixed |
 | [OP11](fixed/OP11-a-paused-backup-deletes-live-documents.md) | A paused backup deletes the documents of the restored store | fixed |
 | [OP12](fixed/OP12-doctor-passes-stale-reads.md) | `doctor` passes a bucket whose reads are stale | fixed |
@@ -487,7 +487,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TH1](TH1-a-cut-retry-of-older-logs-undoes-a-purge.md) | A cut retry of logs that 0.2 stored brings purged ones back | fixed, but for its cost, which is open; caused by a fix |
 | [TH2](fixed/TH2-a-copy-of-a-store-with-a-mount-is-refused.md) | A full copy of a store whose `data/` is a mount is refused | fixed; caused by a fix |
 | [TH3](fixed/TH3-the-fix-of-a-disk-outage-does-nothing.md) | The fix of TC7 does nothing in the merged build | same as TC7 |
-| [TI1](TI1-a-retry-with-another-level.md) | Under a rule, a retry with another level is judged by the wrong rule | fixed; caused by a fix |
+| [TI1](fixed/TI1-a-retry-with-another-level.md) | Under a rule, a retry with another level is judged by the wrong rule | fixed; caused by a fix |
 | [TN1](fixed/TN1-a-recovered-receipt-hides-its-row.md) | After a recovery, under a rule, a retry doubles logs with a uid and undoes a purge | fixed; caused by a fix |
 | [TN2](fixed/TN2-a-retry-without-its-observed-time.md) | Under a rule, a log that comes again without its observed time is doubled or undoes a purge | fixed; caused by a fix |
 | [TN3](fixed/TN3-fresh-writes-wait-for-a-retrys-search.md) | Under a rule, fresh writes wait for the reads of a retry in their batch | fixed; caused by a fix |
@@ -504,10 +504,10 @@ A row without a file of its own links to where it was first described. Where suc
 | [TU9](fixed/TU9-a-piece-without-times-between-rejected-logs.md) | A cut retry doubles logs without a time, and undoes their purge, if a rule rejects their neighbours | fixed |
 | [UC1](fixed/UC1-a-racing-retry-beside-a-later-block.md) | A racing retry doubles logs without a time if another node has just stored the same lines | fixed; caused by a fix |
 | [UC2](fixed/UC2-a-piece-outlasts-its-rows.md) | A piece that was retried before its block was dropped and resent doubles logs without a time | fixed; caused by a fix |
-| [UC3](UC3-pieces-from-both-ends-of-a-dropped-block.md) | Two pieces from opposite ends of a dropped block both store the logs that they share | fixed; caused by a fix |
+| [UC3](fixed/UC3-pieces-from-both-ends-of-a-dropped-block.md) | Two pieces from opposite ends of a dropped block both store the logs that they share | fixed; caused by a fix |
 | [UC4](fixed/UC4-a-repeated-log-returns-after-two-drops.md) | A purged log that a block repeats returns after two drops and three cut retries | fixed; caused by a fix |
 | [TQ2](fixed/TQ2-purged-logs-return-between-refused-ones.md) | Purged logs come back in a cut retry if a rule rejects their neighbours | fixed |
-| [TQ7](TQ7-a-log-beside-a-refused-one-is-doubled.md) | The log at the edge of a piece is doubled if a rule rejected its one neighbour there | fixed at level 3 |
+| [TQ7](fixed/TQ7-a-log-beside-a-refused-one-is-doubled.md) | The log at the edge of a piece is doubled if a rule rejected its one neighbour there | fixed at level 3 |
 | [N](fixed/N-counts-make-up-for-stored-ids.md) | A file can name other ids than its commit added | fixed; caused by a fix |
 | [TN5](fixed/TN5-a-late-retry-matches-dropped-rows.md) | After the id window, a retry is acknowledged against rows that a rule has dropped | fixed |
 | [TN6](fixed/TN6-a-cut-off-ingester-undoes-a-purge.md) | An ingester that is briefly cut off stores purged logs again | fixed |
@@ -561,11 +561,11 @@ A row without a file of its own links to where it was first described. Where suc
 | [TX3](fixed/TX3-a-paused-ingester-misses-a-drop.md) | An ingester that slept through a shortened retention acknowledges logs that no query can see | fixed |
 | [N](fixed/N-a-tail-repeats-an-adopted-retry.md) | A live tail repeats dropped logs when a leader adopts the upload of their retry | fixed |
 | [N](fixed/N-an-id-token-with-several-audiences.md) | Nobody can sign in if the provider names several audiences | fixed |
-| [TS2](TS2-a-recovery-keeps-a-stale-ingesters-upload.md) | A recovery brings purged logs back from the upload of an ingester that had not heard of the purge | fixed at level 3 |
+| [TS2](fixed/TS2-a-recovery-keeps-a-stale-ingesters-upload.md) | A recovery brings purged logs back from the upload of an ingester that had not heard of the purge | fixed at level 3 |
 | [TS3](fixed/TS3-a-restore-leaves-the-backups-snapshot.md) | A restore leaves the backup's snapshot, and a purged value stays in it | fixed; caused by a fix |
 | [TS4](fixed/TS4-a-backup-lacks-the-marks-of-revisions.md) | A backup lacks the marks of revisions that quote a purged value | fixed |
 | [TS5](fixed/TS5-a-readable-state-has-old-windows-judged-anew.md) | When a rule's state is readable again, an edit has earlier windows judged anew | fixed |
-| [TW1](TW1-a-backlog-ends-an-alert-that-fires.md) | After a restart, a backlog tells a webhook `resolved` for alerts that fire | partly fixed; the rest is a stated limit; caused by a fix |
+| [TW1](fixed/TW1-a-backlog-ends-an-alert-that-fires.md) | After a restart, a backlog tells a webhook `resolved` for alerts that fire | partly fixed; the rest is a stated limit; caused by a fix |
 | [TW2](fixed/TW2-a-lost-reply-gives-up-alerts.md) | One lost reply to the write of a backlog has alerts given up | fixed; caused by a fix |
 | [TW3](fixed/TW3-a-purge-misses-a-backlog-on-its-way.md) | A purge misses the alerts that are being moved into a backlog | fixed; caused by a fix |
 | [TW4](fixed/TW4-a-long-preview-misses-counts-and-rates.md) | A long preview misses firings of a rate, a sum or many groups, and says that there are no more | fixed; caused by a fix |
@@ -577,7 +577,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TW11](fixed/TW11-one-backlog-blocks-the-others.md) | A backlog that the bucket will not delete is sent for ever, and blocks the others | fixed; caused by a fix |
 | [TW14](fixed/TW14-a-slow-alertmanager-ends-finished-alerts-at-once.md) | If sending takes over 2 s, Alertmanager holds finished alerts too briefly to page | fixed |
 | [TW10](fixed/TW10-a-backup-misses-alerts-that-are-being-moved.md) | A backup lacks the alerts that are moved into a backlog while it runs | fixed; caused by a fix |
-| [TW12](TW12-a-backups-snapshot-holds-every-backlog.md) | A backup's snapshot holds every backlog of alerts, so its restore can pass `--memory` | fixed; caused by a fix |
+| [TW12](fixed/TW12-a-backups-snapshot-holds-every-backlog.md) | A backup's snapshot holds every backlog of alerts, so its restore can pass `--memory` | fixed; caused by a fix |
 | [TW13](TW13-many-alerts-stop-late-records.md) | After 20,000 alerts of a rule, late records of earlier windows are not judged | partly fixed; the rest is a stated limit; caused by a fix |
 | [UA2](fixed/UA2-a-late-log-lets-an-edit-reach-back.md) | After a long outage, another service's late log has an edited rule page for an old burst | fixed; caused by a fix |
 | [UA3](fixed/UA3-a-changed-group-pages-in-other-windows.md) | A late log lets an edit page for its group in other windows too | fixed |
@@ -704,7 +704,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [WT23](fixed/WT23-a-slow-bucket-gets-more-reads.md) | The limit on hedged reads was raised | fixed |
 | [WT24](WT24-the-loader-without-birth-times.md) | The loader's tests have not run without birth times | partly fixed; the rest is undecidable |
 | [WT25](../testing-registrars.md) | Three simulations were weakened, and mended | as strict |
-| [WT26](N-two-files-can-get-one-name.md) | Some tests were never run without their fix | open |
+| [WT26](fixed/N-two-files-can-get-one-name.md) | Some tests were never run without their fix | open |
 | [N](fixed/N-a-backup-deletes-what-a-recovery-gave-up.md) | A backup deletes the last copy of records that a recovery has given up | fixed |
 | [N](fixed/N-a-hanging-file-of-keys-stops-revocations.md) | A hanging file of keys stops revocations in silence | fixed |
 | [N](fixed/N-a-key-for-6m-lasts-six-minutes.md) | A key that expires in `6m` lasts six minutes | fixed |
@@ -862,7 +862,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](fixed/N-a-query-waits-for-a-paused-peer.md) | A query that was passed to a peer waits out its deadline if that peer is paused | fixed | `sickness::a_query_that_was_passed_to_a_paused_peer_is_taken_back` |
 | [N](fixed/N-a-refused-write-is-committed-later.md) | A write that got its 503 is committed by a leader that comes later | fixed | `ingest::tests::rows_without_an_identity_are_not_committed_by_a_leader_that_comes_after_their_refusal` |
 | [N](N-a-reordered-retry-is-doubled.md) | Logs without a uid are doubled if a retry reorders or thins them | proved | `a_retry_whose_logs_are_reordered_is_stored_once` |
-| [N](N-a-restore-reuses-snapshot-numbers.md) | After a restore of the whole store, a tail skips new records in silence | fixed | `accidents::copies::a_snapshots_number_outlasts_a_restart_but_not_a_restore` |
+| [N](fixed/N-a-restore-reuses-snapshot-numbers.md) | After a restore of the whole store, a tail skips new records in silence | fixed | `accidents::copies::a_snapshots_number_outlasts_a_restart_but_not_a_restore` |
 | [N](N-a-retry-to-the-collector-is-doubled.md) | Logs that a program sends to the recommended Collector twice are stored twice | a limit of the Collector's own | `go::collector::a_batch_with_certain_times_that_is_sent_to_the_collector_twice_is_stored_once` |
 | [N](fixed/N-a-second-attempt-names-no-damaged-file.md) | `recover --keep-all`, run again after a kill, lists a damaged file and does not name it | fixed | `simulation::recoveries::a_second_attempt_names_the_damaged_files_that_the_first_gave_up` |
 | [N](fixed/N-a-short-table-is-taken-for-an-outage.md) | A table of the catalog that is cut short is taken for an outage | fixed | `system::damage::tests::a_table_that_is_cut_short_is_not_taken_for_an_outage` |
@@ -903,7 +903,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](fixed/N-floats-and-lists-as-keys.md) | Equal floats are different keys, and lists sort wrongly | fixed | `sql::scripts::keys` |
 | [N](fixed/N-functions-at-the-edges.md) | Functions and casts differ from PostgreSQL on edge values | fixed | `sql::scripts::functions` |
 | [N](fixed/N-ids-are-lost-with-the-checkpoints.md) | After a recovery without checkpoints, retries of merged records are doubled | fixed | `without_faults_ids_are_archived_before_their_files_are_deleted` |
-| [N](N-ingest-ignores-a-stated-zone.md) | `stratum ingest` ignores the zone or the half of the day that a line states | ended | `cli::files::a_line_is_not_stored_again_when_it_is_read_otherwise` |
+| [N](fixed/N-ingest-ignores-a-stated-zone.md) | `stratum ingest` ignores the zone or the half of the day that a line states | ended | `cli::files::a_line_is_not_stored_again_when_it_is_read_otherwise` |
 | [N](fixed/N-jaeger-misses-a-nameless-service.md) | Jaeger's API cannot find a service with an empty name, and ignores one spelling of tags | fixed | `jaeger::a_service_with_an_empty_name_is_found_by_the_name_that_its_traces_show` |
 | [N](N-keep-all-doubles-records.md) | `recover --keep-all` keeps some records twice | no fix exists | `accidents::salvage::uploads::an_input_that_is_kept_beside_part_of_its_merge_loses_only_what_that_has` |
 | [N](fixed/N-large-queries-are-refused.md) | Large queries are refused where they could wait, and get 200 or 400 by chance | fixed | `tests::reruns` |
@@ -916,7 +916,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN101](N-random-uids-without-a-time.md) | Logs with random uids and no stated time slow writes down as they accumulate | partly fixed; the rest is open | `known_issue_random_uids_cost_more_reads_once_their_filters_outgrow_the_cache` |
 | [N](N-rare-statements-fail-unnamed.md) | A few valid statements fail in DataFusion's words | partly fixed | `sql::scripts::known_issue_a_test_with_a_subquery_guards_nothing_within_a_correlated_one` |
 | [N](fixed/N-recover-brings-back-an-old-horizon.md) | A second `recover --keep-all` drops records by the horizon of a catalog lost earlier | fixed | `simulation::recoveries::a_checkpoint_from_before_an_earlier_recovery_drops_no_row` |
-| [N](N-recover-doubles-across-the-upgrade.md) | `recover` doubles a request that was retried across the upgrade from e3ae1b8 | ended | `rebuild::tests::a_legacy_try_that_was_never_committed_is_left_out_or_doubted` |
+| [N](fixed/N-recover-doubles-across-the-upgrade.md) | `recover` doubles a request that was retried across the upgrade from e3ae1b8 | ended | `rebuild::tests::a_legacy_try_that_was_never_committed_is_left_out_or_doubted` |
 | [N](fixed/N-recover-forgets-a-try-in-the-same-file.md) | After `recover`, a retry doubles a record if two tries of its request were flushed together | fixed | `file_ids::tests::two_tries_in_one_file_have_the_receipts_that_their_commit_stored` |
 | [N](fixed/N-recover-forgets-part-of-a-receipt.md) | After `recover`, a retry doubles a record that only one of two tries accepted | fixed | `simulation::seeds::the_invariants_hold_across_recoveries_whatever_else_is_lost` |
 | [N](N-recover-keeps-a-refused-upload.md) | A recovery doubles a log without an identity whose first try was uploaded and refused | no fix exists | `accidents::salvage::writers::a_request_without_an_identity_that_was_uploaded_and_given_up_is_kept_once` |
@@ -924,7 +924,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](fixed/N-refused-commits-on-a-very-slow-bucket.md) | On a very slow bucket, repeated batches hold up a new file for over 12 s | fixed | `simulation::sickness::refused_commits_do_not_hold_up_a_new_file_on_a_very_slow_bucket` |
 | [N](fixed/N-rejected-by-an-old-retention.md) | An ingester that was paused rejects records by a retention that has since been raised | fixed | `retention::an_ingester_that_was_paused_rejects_nothing_by_the_old_retention` |
 | [N](fixed/N-retention-exits-with-1.md) | `stratum retention` exits with 1 whatever went wrong | fixed | `cli::a_key_is_taken_from_its_flag_or_the_environment` |
-| [N](N-retry-cut-across-the-upgrade.md) | A retry that is cut or regrouped across the upgrade from e3ae1b8 is doubled | ended | `legacy_ids_of_blocks_and_records_last_an_hour_whatever_their_times` |
+| [N](fixed/N-retry-cut-across-the-upgrade.md) | A retry that is cut or regrouped across the upgrade from e3ae1b8 is doubled | ended | `legacy_ids_of_blocks_and_records_last_an_hour_whatever_their_times` |
 | [N](N-right-answers-became-refusals.md) | SQL that e3ae1b8 answered rightly was refused | partly fixed | `sql::scripts::known_issue_a_draw_within_two_correlated_subqueries_is_refused` |
 | [N](fixed/N-seccomp-kills-the-worker.md) | A seccomp filter that kills for Landlock makes SQL fail | fixed | `serve::confine::tests::a_filter_that_kills_for_landlock_leaves_the_worker_alive` |
 | [N](fixed/N-slow-reads-stop-commits.md) | A bucket whose reads take four seconds takes no more writes | fixed | `sickness::a_bucket_whose_reads_take_four_seconds_still_takes_writes` |
@@ -1081,7 +1081,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](fixed/N-the-port-for-grpc-administers.md) | Without keys, the port for gRPC lets anyone change the retention | fixed | `clients::the_port_for_grpc_lets_nobody_administer_without_a_key` |
 | [N](fixed/N-an-upload-is-refused-for-a-stale-claim.md) | A slow export is refused for another tenant's stale claim on memory | fixed | `memory::tests::a_slow_upload_is_not_refused_for_an_earlier_shortage` |
 | [N](fixed/N-a-counter-after-a-number-makes-another-file.md) | `stratum ingest` stores a rotated file again if its counter follows a number | fixed | `ingest::file_identity::tests::histories` |
-| [N](N-notes-of-an-older-loader-are-read-once.md) | What an older `stratum ingest` loads after the upgrade is stored again | ended | see its file |
+| [N](fixed/N-notes-of-an-older-loader-are-read-once.md) | What an older `stratum ingest` loads after the upgrade is stored again | ended | see its file |
 | [N](fixed/N-distinct-on-ignores-a-subquerys-order.md) | `DISTINCT ON` ignores its subquery's order, and a sort shuffles the items of `unnest` | fixed | `sql::scripts::orders` |
 | [N](fixed/N-statistics-differ-between-runs.md) | Variances, correlations and sums of distinct floats differ between runs | fixed | `sql::scripts::statistics` |
 | [N](fixed/N-syntax-and-types-are-misread.md) | Rare syntax, types and comparisons are misread | fixed | `sql::scripts::unlisted` |
@@ -1136,7 +1136,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](fixed/N-expressions-called-alike-are-confused.md) | In `unnest` and in a sort key, an expression is taken for another that is called alike | fixed | `sql::scripts::parentheses` |
 | [N](fixed/N-a-maintenance-page-doubles-retries.md) | A gateway's page passes for damaged ids, and retries are doubled | fixed | `a_gateways_page_never_passes_for_damaged_ids` |
 | [N](fixed/N-a-trace-lacks-disputed-records.md) | A search for a trace's id lacks records whose expiry is disputed, and is not stale | fixed | `accidents::present::an_answer_is_stale_if_only_one_of_two_clocks_hides_some_of_its_records` |
-| [N](N-replicas-lack-lines-after-the-upgrade.md) | Replicas that c796b1d took for one file go on lacking lines after the upgrade | ended | see its file |
+| [N](fixed/N-replicas-lack-lines-after-the-upgrade.md) | Replicas that c796b1d took for one file go on lacking lines after the upgrade | ended | see its file |
 | [N](N-ingest-doubles-copies-that-it-knew.md) | `stratum ingest` stores copies again that c796b1d knew | proved | `ingest::file_identity::tests::histories` |
 | [N](fixed/N-a-renamed-file-is-doubled-after-its-successor.md) | A renamed file without dates is stored again if its successor was loaded first | fixed | `ingest::file_identity::tests::histories` |
 | [N](fixed/N-an-unfinished-archive-invents-lines.md) | An unfinished `.gz` that ends in zeros, or was appended to, gives lines that nobody wrote | fixed | `ingest::source::tests::an_unfinished_archive_gives_only_lines_that_were_written` |
@@ -1242,13 +1242,13 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](fixed/N-a-span-whose-service-is-a-map-is-doubled.md) | A span whose `service.name` is a map is doubled across an upgrade | fixed | see its file |
 | [N](fixed/N-recover-passes-another-file-under-a-listed-name.md) | `stratum recover` passes a sound file that has taken another's name | fixed | `accidents::salvage::files::another_sound_file_under_a_listed_name_counts_as_damage` |
 | [N](fixed/N-sudo-keeps-the-catalogs-large-tables.md) | Large tables that `sudo stratum recover` writes stay root's | fixed | `folder::tests::what_root_uploads_in_parts_is_the_folders_owners` |
-| [N](N-an-old-node-refuses-numbers-after-a-cold-start.md) | Old and new nodes refuse each other's snapshots after all catalog nodes were down | ended | see its file |
+| [N](fixed/N-an-old-node-refuses-numbers-after-a-cold-start.md) | Old and new nodes refuse each other's snapshots after all catalog nodes were down | ended | see its file |
 | [N](fixed/N-a-long-list-holds-the-collector-up.md) | A long list in one record holds its batch up at the Collector | fixed | `go::collector::values::a_long_list_holds_no_batch_up` |
 | [N](fixed/N-a-killed-script-forgets-its-lowered-queues.md) | On a full disk, each start of the Collector's script lets a queue grow again | fixed | `go::collector::outages::the_script_refuses_a_queue_that_could_outgrow_its_room_unseen` |
 | [N](fixed/N-a-reload-of-the-collector-skips-the-rewind.md) | A kill just after a SIGHUP loses the Collector's requests in flight | fixed | `go::collector::outages::a_hang_up_reloads_no_queue_though_the_settings_have_changed` |
 | [N](fixed/N-a-new-long-file-is-taken-for-a-touched-one.md) | A later night's equal long text is taken for a touched, renamed or unpacked file | fixed | `ingest::file_identity::tests::histories` |
 | [N](fixed/N-a-cut-frame-takes-part-of-a-line.md) | A zstd frame that is cut short takes part of a later line | fixed | see its file |
-| [N](N-an-archive-of-copytruncate-is-doubled-at-the-upgrade.md) | After the upgrade from c796b1d, an archive of `copytruncate` is stored again | ended | see its file |
+| [N](fixed/N-an-archive-of-copytruncate-is-doubled-at-the-upgrade.md) | After the upgrade from c796b1d, an archive of `copytruncate` is stored again | ended | see its file |
 | [N](fixed/N-an-expired-grafana-file-is-stored-as-todays.md) | An expired file of Grafana's JSON is stored as today's | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly`, row "Grafana, expired" |
 | [N](fixed/N-a-coerced-decimal-rounds-to-even.md) | A decimal beside an average or a quotient rounds a half to even | fixed | `sql::scripts::case_types` |
 | [N](fixed/N-a-decimal-is-slow-to-become-a-float.md) | A decimal is slow to become a float | fixed | `dialect::decimals::tests::a_decimal_becomes_the_float_that_its_digits_are_read_as` |
@@ -1280,9 +1280,9 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](fixed/N-pages-across-releases-repeat-rows.md) | pages that go through old and new nodes repeat and skip rows | fixed | `search_reach::pages_do_not_go_on_from_a_release_that_finds_other_rows` |
 | [N](fixed/N-some-sums-divide-as-integers.md) | Some sums still divide as integers | fixed | see its file |
 | [N](fixed/N-an-upload-after-a-recovery-is-a-stranger.md) | An upload between a recovery and its first leader passes for another history's | fixed | see its file |
-| [N](N-two-files-can-get-one-name.md) | Two files can get one name, and one of them is lost | fixed | `catalog::tests::names::no_two_names_of_one_version_are_equal` |
+| [N](fixed/N-two-files-can-get-one-name.md) | Two files can get one name, and one of them is lost | fixed | `catalog::tests::names::no_two_names_of_one_version_are_equal` |
 | [N](fixed/N-a-paused-adoption-doubles-a-retry.md) | An adoption that is paused past the id window doubles a retry | fixed | `tests::late_retries::an_adoption_that_was_paused_past_the_window_doubles_no_retry` |
-| [N](N-a-slow-close-hides-an-outdated-catalog.md) | A node on an outdated catalog does not exit, if that closes slowly | fixed | `simulation::recoveries::an_outdated_catalog_is_reported_however_slowly_it_closes` |
+| [N](fixed/N-a-slow-close-hides-an-outdated-catalog.md) | A node on an outdated catalog does not exit, if that closes slowly | fixed | `simulation::recoveries::an_outdated_catalog_is_reported_however_slowly_it_closes` |
 | [N](fixed/N-one-row-cancels-two-logs-without-a-time.md) | After the id window, one stored log without a time cancels two equal ones | fixed | `rows_leave_out_all_that_expired_ids_would_and_nothing_that_is_not_stored` |
 | [N](fixed/N-a-refused-recovery-uploads-a-file.md) | A recovery that refuses has uploaded a file | fixed | `simulation::seeds::the_invariants_hold_while_files_travel_with_their_commits` |
 | [N](fixed/N-a-copy-is-spent-on-a-twin-that-is-kept.md) | Rows keep a log without a time that ids would leave out | fixed | `selection::tests::by_rows::a_stored_log_without_a_time_is_not_spent_on_a_twin_that_is_kept` |

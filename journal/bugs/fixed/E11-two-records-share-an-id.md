@@ -16,4 +16,4 @@ An id is 128 bits of BLAKE3, keyed by the tenant, the signal and the idempotency
 See [record-ids.md](../../record-ids.md#what-it-costs). docs/guide.md says what to do when upgrading.
 
 ## Review
-A second engineer had e3ae1b8 store requests with keys, uids, spans and observed times, and sent them again after the upgrade and after a recovery. Each was known, whether or not its id had been archived. [A cut retry is not](../N-retry-cut-across-the-upgrade.md).
+A second engineer had e3ae1b8 store requests with keys, uids, spans and observed times, and sent them again after the upgrade and after a recovery. Each was known, whether or not its id had been archived. [A cut retry is not](N-retry-cut-across-the-upgrade.md).

@@ -5,4 +5,4 @@
 
 A backup lacks the sign-outs that came after it, so those sessions were valid in the restored store until they expired.
 A restore now leaves a mark, and sessions from before it are refused. [The decision](../../sessions-after-a-restore.md) has the options.
-The mark's one further write took the simulation's seed 0 to [KN103](../KN103-a-frozen-restore-harms-the-store.md), which had to be fixed first.
+The mark's one further write took the simulation's seed 0 to [KN103](KN103-a-frozen-restore-harms-the-store.md), which had to be fixed first.

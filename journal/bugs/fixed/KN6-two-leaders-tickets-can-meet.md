@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Test:** `catalog::tests::names::equal_tickets_of_two_leaders_give_different_names` and `simulation::names::a_leader_gives_tickets_only_for_versions_that_it_wrote`
 
-[The journal](../N-two-files-can-get-one-name.md) had left it: 4 in 100 million takeovers, by computation. It was never seen.
+[The journal](N-two-files-can-get-one-name.md) had left it: 4 in 100 million takeovers, by computation. It was never seen.
 
 The version at which a leader takes over is named with the tickets of both leaders, whose counters know nothing of each other. Two bits of a name now say whether its ticket is of the leader that wrote its version, of an earlier one or of a later one.
 That needs no longer names. Tickets recur after a million heartbeats in place of four million. The test was not run against the old code.

@@ -37,7 +37,7 @@ Found by a reading of the list of leads, by variants of an outside tester's find
 | generations that repeat a date, and are rotated before any load | a file that was renamed or deleted has one successor, and one that is older than the live file is no copy of it |
 
 ## Still open
-- Lines that c796b1d left out of two machines' files stay missing, unless [their names or folders differ in a number](../N-replicas-lack-lines-after-the-upgrade.md).
+- Lines that c796b1d left out of two machines' files stay missing, unless [their names or folders differ in a number](N-replicas-lack-lines-after-the-upgrade.md).
 - Replicas' distinctive text is stored once if they are loaded on their own machines, or in turn from folders such as `ash` and `elm`, unless the files' births show that they grew side by side (`files_that_were_made_together_and_grew_side_by_side_are_replicas_in_any_folders`). A run sees the same after `cp ash/job.log elm/`, which docs/cli.md promises to double nothing. If the text comes at even steps, the command says so and names `--host`.
 - At uneven steps, equal text in `web-1` and `web-2` is the same bytes and times as one access log in `bundle-1` and `bundle-2`. To keep both would double most logs that are collected twice. So it is stored once unless the files were told apart while they were short, or grew side by side. The command says so.
 - `worker.2.log` that is fetched after `worker.log` was loaded looks as a mirror does in which rotation has made that name, and `worker.log` has not yet been fetched again. It is taken for a copy if its text is distinctive, and the command says so.

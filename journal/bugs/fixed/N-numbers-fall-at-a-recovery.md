@@ -8,7 +8,7 @@
 The only node restarted while the bucket's clock was 40 days ahead. The clock was set right, and the catalog was later recovered. The next snapshot had a lower number than the last, which then got a 400 for a 410.
 
 ## Cause
-[Numbers skip to the bucket's time](../N-a-restore-reuses-snapshot-numbers.md) when a leader begins, and only the catalog knew how far they had gone. A recovery went by the versions and the time.
+[Numbers skip to the bucket's time](N-a-restore-reuses-snapshot-numbers.md) when a leader begins, and only the catalog knew how far they had gone. A recovery went by the versions and the time.
 
 ## Fix
 A commit's copy and a checkpoint have their snapshot's number, and a recovery begins above the highest.

@@ -5,7 +5,7 @@
 - **Test:** `numbers_go_on_under_a_leader_that_drops_the_numbering`. On real nodes, with a standby of c796b1d, the case failed on 831e09a and now holds
 
 ## How it showed
-A new leader has [skipped numbers](../N-a-restore-reuses-snapshot-numbers.md#the-cure-of-bare-numbers), and an old standby then takes over. A tail on a new node, which holds a high number, gets a 400.
+A new leader has [skipped numbers](N-a-restore-reuses-snapshot-numbers.md#the-cure-of-bare-numbers), and an old standby then takes over. A tail on a new node, which holds a high number, gets a 400.
 
 ## Cause
 The old release does not know the numbering in the catalog's head, and writes the head without it.

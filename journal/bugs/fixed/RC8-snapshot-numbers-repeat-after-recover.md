@@ -11,4 +11,4 @@ One backup was restored and recovered twice. One number gave two answers, and a 
 A recovery added a constant to the newest version in the bucket.
 
 ## Fix
-Its version is the bucket's time in microseconds, which no catalog's versions keep up with, and at least 2²⁰ above the newest. So it takes a clock that goes back to repeat a number. A restore without a recovery [has a cure of its own](../N-a-restore-reuses-snapshot-numbers.md).
+Its version is the bucket's time in microseconds, which no catalog's versions keep up with, and at least 2²⁰ above the newest. So it takes a clock that goes back to repeat a number. A restore without a recovery [has a cure of its own](N-a-restore-reuses-snapshot-numbers.md).

@@ -9,6 +9,6 @@ Independent testing purged bulk documents with an `_id` and a time, deleted both
 
 **Fix.** Where its id may be lost, a named record that equals a *tombstone* is left out. If its row shows no name, the reply counts it as rejected.
 
-A record without a time is not found so. [A recovery gives its id back](../OP9-a-resend-after-a-salvage-undoes-a-purge.md). Without one it is stored again. No test shows that, since none can be sure that the id has left the catalog's log.
+A record without a time is not found so. [A recovery gives its id back](OP9-a-resend-after-a-salvage-undoes-a-purge.md). Without one it is stored again. No test shows that, since none can be sure that the id has left the catalog's log.
 
 The test fails on 0.2.0. The outside script failed before and holds now.

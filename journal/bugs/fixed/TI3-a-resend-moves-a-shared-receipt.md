@@ -1,7 +1,7 @@
 # TI3: After one resend under a rule, a request's other logs are acknowledged though they are gone
 
 - **State:** fixed
-- **Test:** `removal::rules::each_resend_stores_the_logs_that_have_been_dropped_since_the_last`, and the model in [TI1](../TI1-a-retry-with-another-level.md)
+- **Test:** `removal::rules::each_resend_stores_the_logs_that_have_been_dropped_since_the_last`, and the model in [TI1](TI1-a-retry-with-another-level.md)
 
 Found by independent testing. A request with a key has debug and info logs without times or uids, and each level has its own rule. A resend rightly stores the dropped debug logs again.
 A later one, after the info logs were dropped too, got a plain 200 and did not store them. It is what was left of ID2. The store's own retention had the same fault, once a resend had made a request's id outlast its first rows.

@@ -6,7 +6,7 @@
 
 Found by independent testing, under the rule `level:debug=20s`. INFO logs with uids and no time were stored, and retried beside a new log. After `stratum recover`, once the rule's floor had passed, another retry gave 21 rows for 11. Purged ones came back.
 
-**Cause.** [TI1](../TI1-a-retry-with-another-level.md)'s fix took a log for dropped, whatever its level, if no row lay at the newest time of its receipt. A recovery widens a receipt by every try, even one that was left out, so the row lay earlier.
+**Cause.** [TI1](TI1-a-retry-with-another-level.md)'s fix took a log for dropped, whatever its level, if no row lay at the newest time of its receipt. A recovery widens a receipt by every try, even one that was left out, so the row lay earlier.
 
 **Fix.** That part of TI1's fix is undone. The search can spare a log that its own level would have stored again, and never adds one.
 

@@ -5,7 +5,7 @@
 
 Found by independent testing. Ten DEBUG logs with uids and stated times were dropped by a rule, while their file stayed. After the id window they came again as INFO, were acknowledged, and were not stored. Release 0.2 has it too.
 
-**Cause.** `RowFinder::find` counted rows below a rule's floor as stored copies. With the default window and grace, this is how such logs meet [TI1](../TI1-a-retry-with-another-level.md)'s loss.
+**Cause.** `RowFinder::find` counted rows below a rule's floor as stored copies. With the default window and grace, this is how such logs meet [TI1](TI1-a-retry-with-another-level.md)'s loss.
 
 **Fix.** That search passes over them.
 

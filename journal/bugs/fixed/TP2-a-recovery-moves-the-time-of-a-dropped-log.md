@@ -1,7 +1,7 @@
 # TP2: After a recovery, a resend of logs that a rule has dropped is acknowledged and not stored
 
 - **State:** fixed
-- **Test:** the model in [TI1](../TI1-a-retry-with-another-level.md), whose steps include a recovery
+- **Test:** the model in [TI1](TI1-a-retry-with-another-level.md), whose steps include a recovery
 
 Found by independent testing. Ten DEBUG logs with uids and no time were stored, and left out of a later request. After `stratum recover` a rule dropped them, and a resend got a plain 200 and stored none.
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Test:** `saved::erasure::tests::a_value_that_an_edit_keeps_is_reported_until_a_sweep_has_emptied_it`
 
-Independent testing purged a card number that a saved search quoted, backed up the store, restored it, and edited the search. The earlier revision kept the number. That was a gap in [CV22](../CV22-a-purged-value-stays-in-old-revisions.md)'s fix.
+Independent testing purged a card number that a saved search quoted, backed up the store, restored it, and edited the search. The earlier revision kept the number. That was a gap in [CV22](CV22-a-purged-value-stays-in-old-revisions.md)'s fix.
 
 **Cause.** A backup took only `*.json` under `saved/`.
 

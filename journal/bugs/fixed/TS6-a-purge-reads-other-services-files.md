@@ -13,7 +13,7 @@ Independent testing lost a file that had only logs of `batch`. The dry run of `s
 **Fix.** The counts are gone, and a purge no longer guesses which term is the secret. A revision or an alert goes if it quotes *every* term of the search (`Search::secrets_in`). An id or an email address is enough alone, since that is what most purges are for. An id was what searches take for one, which caused [UB1](UB1-a-card-number-with-spaces-stays.md) and [UB2](UB2-a-hosts-name-passes-for-an-id.md).
 So what is erased follows from the search and the text, whatever the records, the range and the signal.
 
-**Cost.** This gives up part of [CV22](../CV22-a-purged-value-stays-in-old-revisions.md)'s fix. `user:alice env:prod` no longer empties a revision that has only `alice`, where the counts mostly did. A purge of `alice` alone does. A text that is kept can still be erased, and one that is erased cannot be brought back.
+**Cost.** This gives up part of [CV22](CV22-a-purged-value-stays-in-old-revisions.md)'s fix. `user:alice env:prod` no longer empties a revision that has only `alice`, where the counts mostly did. A purge of `alice` alone does. A text that is kept can still be erased, and one that is erased cannot be brought back.
 An id that only narrows a purge, such as a pod's, is erased too.
 
 Two tests expected the rarest term to go. `a_term_that_only_narrows_it_is_not_erased` replaced both, until UB2 brought their cases back.

@@ -6,7 +6,7 @@
 
 Found by independent testing. Lines went to `/v1/lines`, half were purged, and a rule passed their service or level. The same names came again under another service, or with another level and body. All the purged ones were back.
 
-**Cause.** [TI1](../TI1-a-retry-with-another-level.md)'s fix stores a dropped line again unless it finds its tombstone. That goes by the service and the body of the retry, which a line's name does not cover.
+**Cause.** [TI1](TI1-a-retry-with-another-level.md)'s fix stores a dropped line again unless it finds its tombstone. That goes by the service and the body of the retry, which a line's name does not cover.
 
 **Fix.** A purge already keeps the ids of its rows that have a uid. A record that is about to be stored again is now sought among those, by its name, or by its uid and stored time.
 To spare every line that has a tombstone at its time was turned down: lines with whole seconds would be lost beside a purged one.

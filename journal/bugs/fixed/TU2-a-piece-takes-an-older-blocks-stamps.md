@@ -14,4 +14,4 @@ Found by independent testing, under `level:debug=60s`. Two blocks, 50 s apart, h
 
 The pairs that release 0.2 stored do not tell their reach, so their runs go by the pairs between the lines.
 
-This fix caused [UC1](UC1-a-racing-retry-beside-a-later-block.md), [UC2](UC2-a-piece-outlasts-its-rows.md) and part of [UC3](../UC3-pieces-from-both-ends-of-a-dropped-block.md).
+This fix caused [UC1](UC1-a-racing-retry-beside-a-later-block.md), [UC2](UC2-a-piece-outlasts-its-rows.md) and part of [UC3](UC3-pieces-from-both-ends-of-a-dropped-block.md).

@@ -17,6 +17,6 @@ A third cause brought purged logs back in an outside fuzzer, and took longest to
 **What is left.** A block of 0.2 that has stated times both before and after its arrival. To try every tombstone between those was turned down: an equal line of another request would cancel the log, which is a loss.
 And a request is given 4 million hashes, so some return from a shuffled block of 8,000 logs of which over 500 are purged. A refusal would lose its other logs, since no later try gets further.
 
-The outside script failed before and holds now, as does the fuzzer under a leader of 0.2. Where a recovery follows what 0.2 stored, the fuzzer still brings a few back ([TI1](../TI1-a-retry-with-another-level.md)). The test beside a log with a time failed as a known issue; that of the order was not run against the old code.
+The outside script failed before and holds now, as does the fuzzer under a leader of 0.2. Where a recovery follows what 0.2 stored, the fuzzer still brings a few back ([TI1](TI1-a-retry-with-another-level.md)). The test beside a log with a time failed as a known issue; that of the order was not run against the old code.
 
 **Outcome.** [One rule for retries](../../one-rule-for-retries.md) ended the rest. No stamp is guessed. An older receipt never lets a log be stored again, and a new one has the exact time.

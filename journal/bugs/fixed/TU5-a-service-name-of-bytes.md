@@ -6,7 +6,7 @@
 
 Found by independent testing. Release 0.1 stored 20 INFO logs with uids and times, whose `service.name` was a `bytesValue`, and ten were purged. Under `level:debug=1h` the unchanged request doubled ten and brought ten back.
 
-**Cause.** [TI1](../TI1-a-retry-with-another-level.md)'s fix stores such a log again if its row is not found. It was sought under the name as text, and 0.1 had stored it under the base64 ([KN45](../KN45-old-rows-keep-their-reading.md)).
+**Cause.** [TI1](TI1-a-retry-with-another-level.md)'s fix stores such a log again if its row is not found. It was sought under the name as text, and 0.1 had stored it under the base64 ([KN45](../KN45-old-rows-keep-their-reading.md)).
 
 **Fix.** A row is sought under both, as one whose service Kubernetes names already was.
 

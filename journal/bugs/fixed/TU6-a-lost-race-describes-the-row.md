@@ -6,7 +6,7 @@
 
 Found by independent testing. Three resends of dropped logs with uids raced, and each log was rightly stored once. After `stratum recover` and another drop, one more resend doubled 78 of 360 and lost 36, and 72 of 360 purged ones came back.
 
-**Cause.** A loser of the race has uploaded a file. A recovery leaves its rows out, but took its receipts. If it was stamped later, those gave a time and a level that no row has, and [TI1](../TI1-a-retry-with-another-level.md)'s fix goes by them.
+**Cause.** A loser of the race has uploaded a file. A recovery leaves its rows out, but took its receipts. If it was stamped later, those gave a time and a level that no row has, and [TI1](TI1-a-retry-with-another-level.md)'s fix goes by them.
 
 **Fix.** An upload changes the stored receipt of a record only if the recovery keeps its row of that record (`FileIds::into_ids_without`). Uploads of which no row is kept are read last. And a purged log is known by its name whatever time its receipt gives ([TU1](TU1-purged-lines-return-in-another-reading.md)).
 

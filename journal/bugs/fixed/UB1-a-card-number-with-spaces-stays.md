@@ -10,6 +10,6 @@ Independent testing purged `service:payments card:"4111 1111 1111 1111"`. A fini
 
 **Fix.** A value with nine digits and no lower-case letter is an id, however it is grouped. That covers cards, IBANs and telephone numbers.
 
-**Limits.** `service:shop user:4821` and `service:shop ip:"2001:db8::1"` still spare a text without `shop`, as [CV22](../CV22-a-purged-value-stays-in-old-revisions.md) says. To pass over the service would have `service:web env:prod` erase `prod`, which is [TO2](TO2-a-narrower-purge-erases-more-history.md).
+**Limits.** `service:shop user:4821` and `service:shop ip:"2001:db8::1"` still spare a text without `shop`, as [CV22](CV22-a-purged-value-stays-in-old-revisions.md) says. To pass over the service would have `service:web env:prod` erase `prod`, which is [TO2](TO2-a-narrower-purge-erases-more-history.md).
 
 The test was not run without the fix. The outside script failed before and holds now.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Test:** `tests::delivery::a_backlog_waits_for_the_state_that_says_what_fires_again`
-- **Caused by a fix:** [the backlogs in the bucket](N-a-dead-receiver-blocks-the-others.md)
+- **Caused by a fix:** [the backlogs in the bucket](../N-a-dead-receiver-blocks-the-others.md)
 
 ## How it showed
 Independent testing restarted a node while it sent a backlog. Groups that had fired again got their old ends as their last words, up to a hundred at each restart.

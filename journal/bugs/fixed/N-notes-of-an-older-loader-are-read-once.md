@@ -1,6 +1,6 @@
 # N: What an older `stratum ingest` loads after the upgrade is stored again
 
-- **State:** ended: [rolling upgrades begin at 9246220c](../feature-level.md#what-was-deleted)
+- **State:** ended: [rolling upgrades begin at 9246220c](../../feature-level.md#what-was-deleted)
 - **Found by:** a reviewer of the fix of FI1
 - **Test:** none: the code for those loaders went in afa2340c
 

@@ -9,7 +9,7 @@ Found by independent testing. A log of 1.1 MB, and one from 25 hours ahead, each
 
 **Fix.** `transform/size` cuts a record to fit, and marks it. For the time, the exporter sends `Stratum-Acknowledged: true`, and the node stores such a log at its arrival, with the stated time as an attribute. A span is moved back by whole days, to within 12 hours of now. So a retry gets the same time, unless it crosses that bound, and the spans of one clock stay in step. A sender without that header is told of the rejection, as before.
 
-Its measure is now [an upper bound](fixed/TF1-the-collector-cuts-records-that-fit.md#fix), and a span's events share one budget. So no shape of a body or of attributes has a record dropped, and nor do a span's events or names, but [its links can](fixed/TT1-links-and-names-beside-a-cut.md). Two tests of that were known issues before.
+Its measure is now [an upper bound](TF1-the-collector-cuts-records-that-fit.md#fix), and a span's events share one budget. So no shape of a body or of attributes has a record dropped, and nor do a span's events or names, but [its links can](TT1-links-and-names-beside-a-cut.md). Two tests of that were known issues before.
 
 **Turned down.** The Collector cannot judge the time itself, since it mostly shares the wrong clock. To refuse the batch would cost the other records.
 
@@ -21,4 +21,4 @@ The test failed before the fix and passes after it. So does the script that firs
 
 ## Outcome
 
-`transform/size` is deleted, and [the node cuts large records](../large-records.md) by their exact size.
+`transform/size` is deleted, and [the node cuts large records](../../large-records.md) by their exact size.

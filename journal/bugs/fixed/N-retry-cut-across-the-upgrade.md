@@ -1,13 +1,13 @@
 # N: A retry that is cut or regrouped across the upgrade from e3ae1b8 is doubled
 
-- **State:** ended: [rolling upgrades begin at 9246220c](../feature-level.md#what-was-deleted)
+- **State:** ended: [rolling upgrades begin at 9246220c](../../feature-level.md#what-was-deleted)
 - **Test:** `a_retry_that_is_regrouped_across_the_upgrade_from_e3ae1b8_is_stored_once`, `a_retry_that_is_cut_across_the_upgrade_is_known`, `legacy_ids_of_blocks_and_records_last_an_hour_whatever_their_times`; open: `known_issue_a_cut_retry_of_what_e3ae1b8_stored_long_ago_is_doubled`
 
 ## How it showed
 e3ae1b8 stored 20 spans. After the upgrade 10 of them came again, which made 30 rows.
 
 ## Cause
-[Ids were redefined](../record-ids.md). Of the old ones, only those of whole requests were still looked up, and the first new leader deleted the rest.
+[Ids were redefined](../../record-ids.md). Of the old ones, only those of whole requests were still looked up, and the first new leader deleted the rest.
 
 ## Fix
 The leader keeps the old ids of blocks and records, in segments of their own, for an hour of uptime from when each segment was written. That is as long as e3ae1b8 kept those of blocks, and longer than it kept those of records.

@@ -22,4 +22,4 @@ The test fails on 0.2.0. The outside script failed before and holds now.
 The second test was seen to fail without its fix.
 
 ## How it ended
-The row of such a record now has [its ids in the column `_name`](../ids-in-rows.md), so a purge keeps them as it does those of uids. Rows from before level 3, and purges of 0.2.0, have none. That ends with one retention. To hash each resent log with every stamp of its service's tombstones was turned down again, for the same cost.
+The row of such a record now has [its ids in the column `_name`](../../ids-in-rows.md), so a purge keeps them as it does those of uids. Rows from before level 3, and purges of 0.2.0, have none. That ends with one retention. To hash each resent log with every stamp of its service's tombstones was turned down again, for the same cost.

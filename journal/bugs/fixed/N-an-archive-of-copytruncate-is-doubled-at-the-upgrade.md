@@ -1,6 +1,6 @@
 # N: After the upgrade from c796b1d, an archive of `copytruncate` is stored again
 
-- **State:** ended: [rolling upgrades begin at 9246220c](../feature-level.md#what-was-deleted)
+- **State:** ended: [rolling upgrades begin at 9246220c](../../feature-level.md#what-was-deleted)
 - **Found by:** a tester of the fix of FI3; it repeated on 08b98cd
 - **Test:** none: the code for those loaders went in afa2340c
 

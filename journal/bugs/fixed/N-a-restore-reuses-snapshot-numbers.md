@@ -1,7 +1,7 @@
 # N: After a restore of the whole store, a tail skips new records in silence
 
 - **State:** fixed
-- **Test:** `accidents::copies::a_cursor_outlasts_a_restart_but_not_a_restore`, in `catalog`, `simulation::scenarios::a_cursor_from_before_a_takeover_needs_no_leader` and `a_cursor_that_only_a_leader_can_check_waits_out_a_takeover_but_not_an_outage`, and `accidents::copies::a_snapshots_number_outlasts_a_restart_but_not_a_restore`, whose first half failed on 79a50df0 as a known issue. The set `cursors` of [the checks from outside](../outside-checks.md#runs-on-3207f60) shows it
+- **Test:** `accidents::copies::a_cursor_outlasts_a_restart_but_not_a_restore`, in `catalog`, `simulation::scenarios::a_cursor_from_before_a_takeover_needs_no_leader` and `a_cursor_that_only_a_leader_can_check_waits_out_a_takeover_but_not_an_outage`, and `accidents::copies::a_snapshots_number_outlasts_a_restart_but_not_a_restore`, whose first half failed on 79a50df0 as a known issue. The set `cursors` of [the checks from outside](../../outside-checks.md#runs-on-3207f60) shows it
 
 ## How it showed
 In seeds 61036 and 61136 of the check from outside, on 3207f60. Commit e3ae1b8 does the same (61236).
@@ -56,7 +56,7 @@ A node of 3207f60 does refuse the new cursors. Its parser skips no suffix, so th
 
 A third engineer read that memory of epochs, and found no fault: it is cleared under the same lock as the state. In one restore on real nodes, the old cursors of a tail and of a page each got a 410. Bare numbers were then still answered from the new history.
 
-The checker then [broke `HonestCause`](../lab-runs.md#the-last-fixes) in seeds 64002 and 64014. A deposed leader that was cut off got a tail's cursor from its successor, asked once, and gave a 503 at once.
+The checker then [broke `HonestCause`](../../lab-runs.md#the-last-fixes) in seeds 64002 and 64014. A deposed leader that was cut off got a tail's cursor from its successor, asked once, and gave a 503 at once.
 It now waits for a leader as any read does that cannot be stale. That test was not run without the fix.
 A fourth engineer read the change, and saw that a node might drop its history while it waited, and so pass the new history's cursor with rows from the old. The leader is now asked about both revisions. That race has no test.
 

@@ -9,7 +9,7 @@ That test names 200,000 objects, and failed in CI with no message left. I blamed
 But it passed on a fifth of a core, and under pauses of up to 4 s. Four of those 48 runs failed in another way: `a swap adds an object twice`.
 
 ## Cause
-A name is a version and 64 bits. Since [the fix of RC2](fixed/RC2-a-second-sync-is-lost.md), 24 of those are the epoch's tag, which left 40 random ones. 200,000 names of one version collide with a chance of 1.8%.
+A name is a version and 64 bits. Since [the fix of RC2](RC2-a-second-sync-is-lost.md), 24 of those are the epoch's tag, which left 40 random ones. 200,000 names of one version collide with a chance of 1.8%.
 
 The test was right, and the system wrong. A file's name is also its commit's id. The second upload overwrites the first, and the second commit is taken for a repeat of the first and acknowledged. One flush is lost, and the
 other's entry no longer fits its file. Computed, at eight versions a second:

@@ -9,4 +9,4 @@ Found by independent testing. A rule rejected number 21 of 40 logs without a uid
 
 **No fix was built.** The first try must not store the pair (20, 21), or 21 would be lost. It could store its half of it. But the retry cannot know that, so each piece with any unknown pair would have to ask again, about the halves of all those.
 
-**Outcome.** [One rule for retries](../one-rule-for-retries.md) ended it. The first try now does store the pair (20, 21). That loses nothing, since 21 is left out only against a row. A node of 0.3 would lose it, so the pair waits for level 3.
+**Outcome.** [One rule for retries](../../one-rule-for-retries.md) ended it. The first try now does store the pair (20, 21). That loses nothing, since 21 is left out only against a row. A node of 0.3 would lose it, so the pair waits for level 3.

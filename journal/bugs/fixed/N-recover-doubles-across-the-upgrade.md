@@ -1,6 +1,6 @@
 # N: `recover` doubles a request that was retried across the upgrade from e3ae1b8
 
-- **State:** ended: [rolling upgrades begin at 9246220c](../feature-level.md#what-was-deleted)
+- **State:** ended: [rolling upgrades begin at 9246220c](../../feature-level.md#what-was-deleted)
 - **Test:** `accidents::salvage::uploads::an_upload_of_e3ae1b8_that_was_retried_after_the_upgrade_is_kept_once`, `known_issue_an_upload_of_e3ae1b8_whose_retry_was_cut_is_doubled_without_commits`, `rebuild::tests::a_legacy_try_that_was_never_committed_is_left_out_or_doubted`, `file_ids::tests::a_legacy_file_repeats_only_the_rows_that_a_newer_one_holds`
 
 ## How it showed
@@ -8,7 +8,7 @@ In a check from outside. A node of e3ae1b8 uploaded a request and was stopped be
 After the first fix, the same check lost `commits/` too. `--keep-all` then kept both, and exited with 3.
 
 ## Cause
-Uploads are compared by their ids, and [those were redefined](../record-ids.md).
+Uploads are compared by their ids, and [those were redefined](../../record-ids.md).
 
 ## Fix
 No leader that writes `commits/` has ever added a file of e3ae1b8. So a copy that names all live files tells for good whether such a file was committed, and one that was not is left out.
