@@ -36,7 +36,7 @@ The model test plays each history twice, and changes the masking between the ste
 ## What cannot be decided
 
 - **A recovery without `commits/`** meets an unmasked upload from just before a change. It was acknowledged before the change, or refused after it. It is kept, since the other reading could lose records.
-- **Sixteen digits** are a span id or a card. In the columns they are an id. In a text they are masked.
+- **Sixteen digits** are a span id or a card. A span keeps them. A log loses them, and in a text they are masked ([KN129](bugs/fixed/N-masking-misses-some-notations.md)).
 - A block that is known in any order stores each record's rank, and records of one time are ranked by their unsealed hashes. That tells up to log₂ n bits of a hash, among n records of one nanosecond. To change it would change old ids.
 
 ## Values that a parser has taken out

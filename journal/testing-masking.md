@@ -28,7 +28,7 @@ All five are fixed. Each has a test in `stratum-mask` that was seen to fail, and
 4. **The key `name` made every service from Kubernetes into `***`.** A key that was limited to those services could write them, and not read them.
 5. **Four notations kept their values:** `password.old=` and `password[0]=`, Python's `b'…'`, an element with attributes, and CDATA.
 
-[What is left](bugs/N-masking-misses-some-notations.md) is a known issue.
+[Three more notations](bugs/fixed/N-masking-misses-some-notations.md) were fixed later.
 
 ## Under faults
 

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use stratum_catalog::TenantRules;
 use stratum_dedup::{Fingerprinter, Sealer, StoredRowIds};
 use stratum_format::{Additions, Row, Rows, RowsBuilder, Seal, Tombstone};
-use stratum_mask::{Kinds, MARK_KEY, Masker, Scanner};
+use stratum_mask::{Kinds, MARK_KEY, Masker, Scanner, reveals_masked_text};
 use stratum_model::{Log, Masking, Origin, Signal, Span, Tenant, Value};
 
 use crate::{WriteError, row_finder::fingerprint};
@@ -122,16 +122,20 @@ impl Mask {
         };
         let mut body_bytes = None;
         match record {
-            Record::Log(log, additions, is_observed) => {
-                let masked = self.scanner.log(log, &additions.attributes);
-                let copy = || is_origin_masked.then(|| (log.clone(), additions.attributes.clone()));
+            Record::Log(sent, additions, is_observed) => {
+                let masked = self.scanner.log(sent, &additions.attributes);
+                let copy =
+                    || is_origin_masked.then(|| (sent.clone(), additions.attributes.clone()));
                 let Some((mut log, attributes)) = masked.or_else(copy) else {
                     record.push_to(builder);
                     return None;
                 };
                 log.attributes.push(mark(self));
+                let is_kept = |id: &[u8]| !reveals_masked_text(id, sent, &log);
                 let additions = Additions {
                     attributes,
+                    trace_id: additions.trace_id.filter(|it| is_kept(&it.0)),
+                    span_id: additions.span_id.filter(|it| is_kept(&it.0)),
                     ..*additions
                 };
                 builder.push_parsed_log(&log, &additions, is_observed);

@@ -1,4 +1,6 @@
 //! Finds the values of listed keys: among attributes by their names, and in a text as JSON, logfmt, a URL or XML has them.
+//!
+//! A value may go on in the lines below its key, as far as they are indented further. Those may be logs of their own ([`OpenValue`]).
 
 use std::ops::Range;
 
@@ -7,10 +9,13 @@ use regex_syntax::hir::Hir;
 use crate::InvalidMasking;
 
 const BYTES_MAX: usize = 128;
-/// Between a key and its value, so that looking for one takes bounded time.
+/// Between a key and its value, besides white space, so that looking for one takes bounded time.
 const GAP_BYTES_MAX: usize = 64;
+/// YAML's, for a text in the lines below.
+const BLOCK_SIGNS: [&[u8]; 6] = [b"|", b"|-", b"|+", b">", b">-", b">+"];
 
-/// A listed key, in small letters. It names a field in any case, and also at the end of a longer name, as `cvv` does `cardCvv`.
+/// A listed key, in small letters. It names a field in any case, and also at the end of a longer name, as `cvv` does `cardcvv`.
+/// So `pin` names `spin`, which no rule could tell from `mpin`.
 pub struct Key(String);
 
 impl Key {
@@ -46,8 +51,7 @@ impl Key {
                 .next()
                 .unwrap_or_default();
             let is_repeat = |number: &str| number.parse::<u32>().is_ok();
-            begins_word(path.as_bytes(), at)
-                && (rest.is_empty() || rest.strip_prefix('_').is_some_and(is_repeat))
+            rest.is_empty() || rest.strip_prefix('_').is_some_and(is_repeat)
         })
     }
 
@@ -72,21 +76,59 @@ pub fn for_each_value(keys: &[Key], path: &str, text: &[u8], mut visit: impl FnM
         let mut from = outer.try_fold(0, |from, it| Some(find(it, from)? + it.len()));
         while let Some(at) = from.and_then(|from| find(name, from)) {
             let name = at..at + name.len();
-            let value = begins_word(text, at)
-                .then(|| value_of(&lower, &name))
-                .flatten();
+            let value = value_of(&lower, &name);
             from = Some(value.as_ref().map_or(name.end, |it| it.end));
             value.into_iter().for_each(&mut visit);
         }
     }
 }
 
-fn begins_word(text: &[u8], at: usize) -> bool {
-    match &text[..at] {
-        [.., b'\\', _] | [.., b'%', _, _] | [.., b'0'..=b'9', b'm'] => true,
-        [.., last] if last.is_ascii_alphanumeric() => text[at].is_ascii_uppercase(),
-        _ => true,
+/// One that has not ended with the text that has its key, as when a file of indented JSON or YAML is sent line by line.
+#[derive(Clone, Copy)]
+pub struct OpenValue {
+    /// Of the key's line.
+    indent: usize,
+    /// JSON's key must have a value, however the next line is indented.
+    is_due: bool,
+}
+
+impl OpenValue {
+    /// `None` unless the `value` only opens, and the `text` ends there.
+    pub fn at(text: &[u8], value: &Range<usize>) -> Option<Self> {
+        let mut openings = BLOCK_SIGNS.into_iter().chain([&b""[..], b"{", b"["]);
+        let is_blank = |rest: &[u8]| indent_of(rest) == rest.len();
+        (openings.any(|it| text[value.start..].strip_prefix(it).is_some_and(is_blank))).then(|| {
+            let line = text.trim_ascii_end();
+            Self {
+                indent: indent_of_last_line(line),
+                is_due: line.ends_with(b"\":") || line.ends_with(b"\" :"),
+            }
+        })
     }
+
+    /// Whether the next `line` is a part of it.
+    pub fn takes(&mut self, line: &[u8]) -> bool {
+        std::mem::take(&mut self.is_due) || indent_of(line) > self.indent
+    }
+}
+
+fn indent_of(line: &[u8]) -> usize {
+    line.len() - line.trim_ascii_start().len()
+}
+
+fn indent_of_last_line(text: &[u8]) -> usize {
+    indent_of(&text[memchr::memrchr(b'\n', text).map_or(0, |it| it + 1)..])
+}
+
+/// Of the first line, and those after it that are indented by more than `indent`.
+fn block_bytes(text: &[u8], indent: usize) -> usize {
+    let ends_block = |at: &usize| {
+        let line = text[at + 1..].split(|it| *it == b'\n').next();
+        line.is_some_and(|it| indent_of(it) < it.len() && indent_of(it) <= indent)
+    };
+    let end = memchr::memchr_iter(b'\n', text).find(ends_block);
+    let block = text[..end.unwrap_or(text.len())].trim_ascii_end();
+    block.strip_suffix(b",").unwrap_or(block).len()
 }
 
 /// That of the key with this `name`, if one follows it. The `text` is in small letters.
@@ -99,11 +141,11 @@ fn value_of(text: &[u8], name: &Range<usize>) -> Option<Range<usize>> {
     let at = skip(
         text,
         name.end + nested_bytes(&text[name.end..]),
-        &["\\", "\"", "'", "]", "%22", "&quot;", " ", "\t"],
+        &["\\", "\"", "'", "]", "%22", "&quot;"],
     );
     let signs = ["=>", "=", ":", "%3d", "%3a"];
     let sign = (signs.into_iter()).find(|it| text[at..].starts_with(it.as_bytes()))?;
-    let start = skip(text, at + sign.len(), &[" ", "\t"]);
+    let start = skip(text, at + sign.len(), &[]);
     let rest = &text[start..];
     let escapes = rest
         .iter()
@@ -120,13 +162,31 @@ fn value_of(text: &[u8], name: &Range<usize>) -> Option<Range<usize>> {
         }
         ([b'{' | b'[', ..], _) => 0..bracketed_bytes(rest),
         // As in `cvv= user=ann`, which has no value.
-        (_, "=") if text[start - 1] == b' ' && at == name.end && begins_pair(rest) => return None,
+        (_, "=")
+            if text[start - 1].is_ascii_whitespace() && at == name.end && begins_pair(rest) =>
+        {
+            return None;
+        }
         _ => {
             let scheme = ["bearer ", "basic "]
                 .into_iter()
                 .find(|it| rest.starts_with(it.as_bytes()));
             let scheme = scheme.map_or(0, str::len);
-            0..scheme + bare_bytes(&rest[scheme..])
+            let word = scheme + bare_bytes(&rest[scheme..]);
+            let gap = &text[at..start];
+            let ends_line = || matches!(rest[word..], [b'\r' | b'\n', ..]);
+            if gap.contains(&b'\n') || BLOCK_SIGNS.contains(&&rest[..word]) && ends_line() {
+                let indent = indent_of_last_line(&text[..name.end]);
+                let is_block =
+                    !gap.contains(&b'\n') || indent_of_last_line(&text[..start]) > indent;
+                0..word.max(if is_block {
+                    block_bytes(rest, indent)
+                } else {
+                    0
+                })
+            } else {
+                0..word
+            }
         }
     };
     Some(start + value.start..start + value.end)
@@ -162,16 +222,17 @@ fn content_of_element(text: &[u8]) -> Option<Range<usize>> {
     Some(start..length.map_or(text.len(), |it| start + it))
 }
 
-/// Passes over any of the `fillers`, and over the colours of a terminal.
+/// Passes over any of the `fillers`, white space, and the colours of a terminal.
 fn skip(text: &[u8], start: usize, fillers: &[&str]) -> usize {
-    let mut at = start;
-    while at < start + GAP_BYTES_MAX {
+    let (mut at, mut skipped) = (start, 0);
+    while skipped < GAP_BYTES_MAX {
+        at += indent_of(&text[at..]);
         let rest = &text[at..];
         let colour = (rest.strip_prefix(b"\x1b["))
             .and_then(|it| it.iter().take(GAP_BYTES_MAX).position(|it| *it == b'm'));
         let filler = fillers.iter().find(|it| rest.starts_with(it.as_bytes()));
         match colour.map(|it| it + 3).or(filler.map(|it| it.len())) {
-            Some(length) => at += length,
+            Some(length) => (at, skipped) = (at + length, skipped + length),
             None => break,
         }
     }

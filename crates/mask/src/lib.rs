@@ -28,10 +28,14 @@ use std::{
 use regex_automata::meta::Cache;
 use stratum_model::Masking;
 
-pub use self::{cards::first_card, marks::Kinds, records::MARK_KEY};
+pub use self::{
+    cards::first_card,
+    marks::Kinds,
+    records::{MARK_KEY, reveals_masked_text},
+};
 use self::{
     escapes::Unescaped,
-    keys::Key,
+    keys::{Key, OpenValue},
     marks::{Mark, Marks},
     patterns::Pattern,
     seen::Seen,
@@ -65,6 +69,10 @@ pub struct Scanner {
     kinds: Kinds,
     /// The keys of the maps around the value at hand, each with a dot after it.
     path: String,
+    /// What the body of the last log has left open.
+    open_value: Option<OpenValue>,
+    /// The same, of the last text in which a key was found.
+    last_opened: Option<OpenValue>,
     /// Room for the text of a number.
     number: String,
 }
@@ -111,6 +119,8 @@ impl Masker {
             masker: self.clone(),
             kinds: Kinds::default(),
             path: String::new(),
+            open_value: None,
+            last_opened: None,
             number: String::new(),
         }
     }
@@ -165,7 +175,7 @@ impl Scanner {
 
     fn mask(&mut self, text: &[u8], may_have_card: bool, may_match: bool) -> Option<Vec<u8>> {
         let outer = self.outer_path().to_ascii_lowercase();
-        let (mut marks, Self { masker, kinds, .. }) = (Marks::of(text), self);
+        let (mut marks, masker, kinds) = (Marks::of(text), &self.masker, &mut self.kinds);
         if may_have_card {
             cards::mark(text, &mut marks);
             kinds.cards |= marks.take_news();
@@ -178,6 +188,7 @@ impl Scanner {
             let text = form.map_or(text, |it| &it.text);
             let place = |bytes: Range<usize>| form.map_or(bytes.clone(), |it| it.place_of(bytes));
             keys::for_each_value(&masker.keys, &outer, text, |it| {
+                self.last_opened = self.last_opened.or(OpenValue::at(text, &it));
                 marks.add(place(it), Mark::Secret)
             });
             kinds.keys |= marks.take_news();

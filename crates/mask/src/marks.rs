@@ -102,10 +102,11 @@ impl<'t> Marks<'t> {
 fn quote_bare_members(text: Vec<u8>) -> Vec<u8> {
     let (mut out, mut copied) = (Vec::new(), 0);
     for at in (1..text.len()).filter(|&at| text[at] == b'*' && text[at - 1] != b'*') {
-        let before = text[..at].strip_suffix(b" ").unwrap_or(&text[..at]);
+        let before = text[..at].trim_ascii_end();
+        let before = before.strip_suffix(b":").map(<[u8]>::trim_ascii_end);
         let quote: &[u8] = match before {
-            [.., b'\\', b'"', b':'] => b"\\\"",
-            [.., b'"', b':'] => b"\"",
+            Some([.., b'\\', b'"']) => b"\\\"",
+            Some([.., b'"']) => b"\"",
             _ => continue,
         };
         let is_of_number = |it: &&u8| matches!(it, b'*' | b'.' | b'0'..=b'9');

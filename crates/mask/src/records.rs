@@ -6,10 +6,11 @@
 use std::{borrow::Cow, collections::HashSet};
 
 use stratum_model::{
-    Attributes, EntityRef, Event, KUBERNETES_SERVICE_KEYS, Link, Log, Origin, Span, Value,
+    Attributes, EntityRef, Event, KUBERNETES_SERVICE_KEYS, Link, Log, Origin, Span, SpanId,
+    TraceId, Value,
 };
 
-use crate::{Scanner, escapes::Unescaped, marks::STARS};
+use crate::{Scanner, cards, escapes::Unescaped, marks::STARS};
 
 /// The attribute by which a stored record says that something of it was masked, and [why](crate::Kinds::names).
 pub const MARK_KEY: &str = "stratum.masked";
@@ -47,10 +48,12 @@ impl Scanner {
     ) -> Option<(Log<'a>, Attributes<'a>)> {
         let own = masked!(self, log: Log {
             severity_text: Self::text,
-            body: Self::value,
+            body: Self::body,
             attributes: Self::attributes,
             event_name: Self::text,
-        } but time, observed_time, severity_number, dropped_attributes, flags, trace_id, span_id);
+            trace_id: |this, id: &Option<TraceId>| Self::id(this, &id.as_ref()?.0),
+            span_id: |this, id: &Option<SpanId>| Self::id(this, &id.as_ref()?.0),
+        } but time, observed_time, severity_number, dropped_attributes, flags);
         let of_parser = self.attributes(added);
         if own.is_none() && of_parser.is_none() {
             return None;
@@ -62,7 +65,36 @@ impl Scanner {
         if self.kinds.patterns || self.kinds.keys {
             mask_fields_of_line(log, &mut masked);
         }
+        let is_kept = |id: &[u8]| !reveals_masked_text(id, log, &masked.0);
+        (masked.0.trace_id, masked.0.span_id) = (
+            masked.0.trace_id.filter(|it| is_kept(&it.0)),
+            masked.0.span_id.filter(|it| is_kept(&it.0)),
+        );
         Some(masked)
+    }
+
+    /// One that goes on with a value of the log before it is masked whole.
+    fn body<'a>(&mut self, body: &Value<'a>) -> Option<Value<'a>> {
+        if let (Some(open), Value::Text(line)) = (&mut self.open_value, body)
+            && open.takes(line.as_bytes())
+        {
+            self.kinds.keys = true;
+            return Some(STARS.into());
+        }
+        self.last_opened = None;
+        let masked = self.value(body);
+        self.open_value = self.last_opened;
+        masked
+    }
+
+    /// A log's `id` that spells a card is left out. A parser, ours or a sender's, may have taken it out of the text.
+    fn id<T>(&mut self, id: &[u8]) -> Option<Option<T>> {
+        let is_decimal = |it: &u8| it >> 4 < 10 && it & 15 < 10;
+        let is_card = self.masker.cards
+            && id.iter().all(is_decimal)
+            && cards::first_card(&format!("{:x}", number_of(id))).is_some();
+        self.kinds.cards |= is_card;
+        is_card.then_some(None)
     }
 
     pub fn span<'a>(&mut self, span: &Span<'a>) -> Option<Span<'a>> {
@@ -187,6 +219,30 @@ impl Scanner {
     }
 }
 
+/// Whether an `id` is spelt in a text of the log that was `sent`, and no longer in the `masked` one. It may be
+/// hexadecimal, with dashes or without its leading zeros, or decimal as Datadog's are.
+pub fn reveals_masked_text<'a>(id: &[u8], sent: &Log<'a>, masked: &Log<'a>) -> bool {
+    let spellings = [format!("{:x}", number_of(id)), number_of(id).to_string()];
+    let plain = |value| both_forms_of(value).replace('-', "").to_ascii_lowercase();
+    changed_values(sent, masked).any(|(before, after)| {
+        let (before, after) = (plain(before), plain(after));
+        (spellings.iter()).any(|it| before.contains(it) && !after.contains(it))
+    })
+}
+
+fn number_of(id: &[u8]) -> u128 {
+    (id.iter()).fold(0, |number, it| number << 8 | u128::from(*it))
+}
+
+/// The body and the values of attributes, each before and after it was masked.
+fn changed_values<'l, 'a>(
+    sent: &'l Log<'a>,
+    masked: &'l Log<'a>,
+) -> impl Iterator<Item = (&'l Value<'a>, &'l Value<'a>)> {
+    let values = std::iter::zip(&sent.attributes, &masked.attributes).map(|it| (&it.0.1, &it.1.1));
+    (values.chain([(&sent.body, &masked.body)])).filter(|it| it.0 != it.1)
+}
+
 /// A parser leaves a list as its JSON.
 fn has_members(value: &Value) -> bool {
     match value {
@@ -213,10 +269,9 @@ fn keep_keys_apart<'a>(sent: &Attributes<'a>, masked: &mut Attributes<'a>) {
 /// A parser takes values out of their lines, where `password=\S+` no longer matches them. So an attribute is masked too if
 /// it is made of the words of a text that was masked, and one of those words is gone from that text.
 fn mask_fields_of_line<'a>(sent: &Log<'a>, (log, added): &mut (Log<'a>, Attributes<'a>)) {
-    let values = std::iter::zip(&sent.attributes, &log.attributes).map(|it| (&it.0.1, &it.1.1));
     // An attribute that is masked whole is a value itself, and no line.
-    let lines = (values.filter(|it| *it.1 != Value::from(STARS))).chain([(&sent.body, &log.body)]);
-    let (before, after): (Vec<_>, Vec<_>) = (lines.filter(|it| it.0 != it.1))
+    let (before, after): (Vec<_>, Vec<_>) = changed_values(sent, log)
+        .filter(|it| *it.0 == sent.body || *it.1 != Value::from(STARS))
         .map(|it| (both_forms_of(it.0), both_forms_of(it.1)))
         .unzip();
     let [before, after] = [&before, &after]

@@ -131,9 +131,114 @@ fn the_value_of_a_key_is_masked_in_any_notation() {
             "<cvv><![CDATA[1<3]]></cvv> -> <cvv><![CDATA[***]]></cvv>",
             r#"<cvv nil="true"/>1 <cvv></cvv> at shop.Password.check(Password.java:12)"#,
             "cvv= user=ann",
-            "the cvv is wrong, and nocvv=1 cvv_checked=true",
+            "the cvv is wrong, and cvv_checked=true",
         ],
     );
+}
+
+#[test]
+fn a_key_may_end_a_longer_word() {
+    let scanner = || scanner(&["password", "pin"], &[]);
+    check(
+        scanner(),
+        &[
+            "userpassword=abcd mpin: 1234 -> userpassword=*** mpin: ***",
+            "<oldpassword>abcd</oldpassword> -> <oldpassword>***</oldpassword>",
+            "pinned=true shipping=air",
+        ],
+    );
+    assert_eq!(
+        masked_attributes(scanner(), "", vec![("db.userpassword", "abcd".into())]),
+        r#"{"db.userpassword":"***"}"#
+    );
+}
+
+#[test]
+fn a_value_may_be_on_later_lines() {
+    let far = " ".repeat(200);
+    check(
+        scanner(&["cvv", "password"], &[]),
+        &[
+            "{\n  \"cvv\":\n  \"123\",\n  \"id\": 7\n} -> {\n  \"cvv\":\n  \"***\",\n  \"id\": 7\n}",
+            "{\"cvv\"\r\n:\r\n  123,\r\n\"id\":7} -> {\"cvv\"\r\n:\r\n  \"***\",\r\n\"id\":7}",
+            &format!("\"cvv\":\n{far}[1] -> \"cvv\":\n{far}***"),
+            "password:\nabcd ok -> password:\n*** ok",
+            "db:\n  password:\n    old: a\n\n    new: b\n  port: 1 -> db:\n  password:\n    ***\n  port: 1",
+            "password: |-\n  a b\nport: 1 -> password: ***\nport: 1",
+            "cvv=123\n  at shop.pay -> cvv=***\n  at shop.pay",
+            "cvv=\nuser=ann",
+            "cvv:\n",
+        ],
+    );
+}
+
+#[test]
+fn those_lines_may_be_logs_of_their_own() {
+    let mut scanner = scanner(&["cvv", "password"], &[]);
+    for case in [
+        r#"  "cvv":"#,
+        r#"  "123", -> ***"#,
+        r#"  "password": { ->   "password": *"#,
+        r#"    "old": "a", -> ***"#,
+        r#"    "cvv": 1 -> ***"#,
+        "  },",
+        r#"    "id": 7"#,
+        "<cvv>",
+        "\t123 -> ***",
+        "</cvv>",
+        "password: | -> password: *",
+        "  a b -> ***",
+        "Enter password:",
+        "Login failed",
+        "cvv=123 -> cvv=***",
+        "  at shop.pay",
+        r#"password="cut -> password="***"#,
+        "Login failed",
+    ] {
+        let (line, masked) = case.split_once(" -> ").unzip();
+        let log = Log {
+            body: line.unwrap_or(case).into(),
+            ..Log::default()
+        };
+        let body = scanner.log(&log, &Vec::new()).map(|it| it.0.body);
+        assert_eq!(body, masked.map(Value::from), "{case}");
+    }
+}
+
+#[test]
+fn a_log_loses_an_id_that_would_give_away_what_is_masked() {
+    let other = "5759e988bd862e3fe1be46a994272793";
+    let datadog = format!("{:x}", 4_111_111_111_111_111_u64);
+    for (body, id, is_kept) in [
+        // A parser takes the id out of a line of JSON.
+        ("paid", CARD, false),
+        ("paid", "378282246310005", false),
+        ("paid", "4111111111111112", true),
+        ("trace_id=4111111111111111", CARD, false),
+        ("dd.trace_id=4111111111111111", &datadog, false),
+        ("secret=1-5759E988-BD862E3FE1BE46A994272793", other, false),
+        (&format!("secret=a trace_id={other}"), other, true),
+    ] {
+        let log = Log {
+            body: body.into(),
+            trace_id: TraceId::from_hex(&format!("{id:0>32}")),
+            span_id: SpanId::from_hex(&format!("{id:0>16}")),
+            ..Log::default()
+        };
+        let mut scanner = scanner(&["secret"], &[]);
+        let masked = scanner.log(&log, &Vec::new()).map(|it| it.0);
+        assert_eq!(masked.is_some(), scanner.take_kinds() != Kinds::default());
+        let masked = masked.unwrap_or(log.clone());
+        assert_eq!(
+            (masked.trace_id, masked.span_id),
+            if is_kept {
+                (log.trace_id, log.span_id)
+            } else {
+                (None, None)
+            },
+            "{body}, {id}"
+        );
+    }
 }
 
 #[test]
@@ -167,7 +272,7 @@ fn the_escapes_of_json_hide_nothing() {
             r#"{"\u043f\u0430\u0440\u043e\u043b\u044c": "\u00e9"} -> {"\u043f\u0430\u0440\u043e\u043b\u044c": "***"}"#,
             r#"{"m":"ssn\n078-05-1120\tok"} -> {"m":"ssn\n***\tok"}"#,
             r#"{"log":"{\"m\":\"a\\u0026cvv=123\"}"} -> {"log":"{\"m\":\"a\\u0026cvv=***\"}"}"#,
-            r"C:\temp\new \u12 \ud83d\ude42 \u0026nocvv=1 \",
+            r"C:\temp\new \u12 \ud83d\ude42 \u0026cvvs=1 \",
         ],
     );
 }
@@ -377,7 +482,7 @@ fn any_text_with_escapes_stays_utf_8() {
 fn any_text_stays_utf_8_and_any_bytes_are_taken() {
     let pieces = [
         "cvv", "=", ":", "\"", "\\", "'", "é", " ", "{", "}", "<", ">", CARD, "4111", "^", "%",
-        "-", ".", "1", "D", "\x1b[", "m", "@", "2512",
+        "-", ".", "1", "D", "\n", "|", "\x1b[", "m", "@", "2512",
     ];
     let (mut scanner, mut random) = (scanner(&["cvv"], &[r"\w{2}@"]), 1_u64);
     for _ in 0..200_000 {

@@ -213,6 +213,37 @@ async fn no_input_leaves_a_secret_anywhere() {
     );
 }
 
+#[tokio::test]
+async fn neither_does_a_later_line_or_a_log_s_id() {
+    let bed = Bed::single().await;
+    set(&bed, 0, everything()).await;
+    let start = certain_time();
+    let time = |step| rfc3339(start + step);
+    let lines = [
+        format!("{} INFO paid trace_id={CARD} cardholder={WORD}", time(0)),
+        json!({ "time": time(2), "msg": "paid", "span_id": CARD }).to_string(),
+        format!("{} INFO sent {{", time(4)),
+        format!("  \"holder\":\n  \"{WORD}\",\n  \"holder\": ["),
+        format!("    {{\"name\": \"{WORD}\"}},\n    {{\"name\": \"{WORD}\"}}\n  ]\n}}\n"),
+    ]
+    .join("\n");
+    let file = bed.cluster.scratch().join("pay.log");
+    std::fs::write(&file, &lines).unwrap();
+    let bodies = [
+        format!("span_id={CARD}"),
+        format!("\"holder\":\n\"{WORD}\""),
+    ];
+    let logs = logs_of("pay", bodies.map(|it| log(start, &it)));
+    for _ in 0..2 {
+        ingest(&bed, &file);
+        assert_eq!(post(&bed, 0, "/api/v1/lines", lines.clone()).await.0, 200);
+        bed.store(&logs).await;
+        assert_eq!(bed.count("logs").await, 22);
+    }
+    let all = bed.rows("SELECT * FROM logs").await.to_string();
+    assert!(!SECRETS.iter().any(|it| all.contains(it)), "{all}");
+}
+
 /// Pairs that differ only in what is masked, in a block with an identity.
 fn twins(time: u64) -> Vec<LogRecord> {
     let named = |card| LogRecord {
