@@ -1290,4 +1290,4 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](../ledger.md) | More copies of a repeated record are left out than are stored | fixed | `selection::tests::by_rows::one_stored_log_cancels_one_however_many_pairs_it_lies_under` |
 | [N](../ledger.md#three-other-questions-of-identity) | One `_id` makes a whole bulk request pass for a retry | fixed | `inputs::tests::a_document_is_left_out_only_if_it_is_certain_to_be_a_retry` |
 | [N](fixed/N-an-outage-makes-a-certain-retry-count-as-rejected.md) | An outage makes a certain retry count as rejected | fixed | `tests::late_retries::an_outage_never_makes_a_certain_retry_count_as_rejected` |
-| [KN128](KN128-an-unmasked-service-doubles-retries.md) | A retry is doubled, or undoes a purge, after its service's name is masked otherwise | open | no test |
+| [KN128](fixed/KN128-an-unmasked-service-doubles-retries.md) | A retry is doubled, or undoes a purge, after its service's name is masked otherwise | fixed | `tests::masking::a_late_piece_is_known_however_its_service_was_masked_and_is_now` |

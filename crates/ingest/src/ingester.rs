@@ -324,9 +324,13 @@ impl Ingester {
         let expired = catalog.expired_on_arrival(&tenant, signal, &clock);
         let connection = memory.connection.clone().unwrap_or_default();
         let job = move || {
+            let sealer = identity.sealer();
             let mut intake = Intake::new(signal, clock, identity, memory);
             let masker = ingester.maskers.of(&tenant, &rules)?;
-            intake.mask = masker.map(|it| Mask::new(it, signal));
+            intake.mask = masker.map(|it| {
+                let sealer = sealer.expect("a tenant that masks has its ids sealed");
+                Mask::new(it, sealer, signal)
+            });
             (intake.expired, intake.rules) = (expired, rules);
             let strain = ingester.strain_on(&tenant);
             intake.sender = Some(ingester.shedder.begin(&tenant, strain, connection));

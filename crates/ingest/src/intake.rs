@@ -377,8 +377,10 @@ impl Intake {
 
     /// That which the rows of an `origin` have.
     fn service_of(&self, origin: &Origin) -> String {
-        let masked = (self.mask.as_ref()).and_then(|it| it.masker().scanner().origin(origin));
-        RowsBuilder::service_of(masked.as_ref().unwrap_or(origin))
+        match &self.mask {
+            Some(mask) => mask.service_of(origin),
+            None => RowsBuilder::service_of(origin),
+        }
     }
 
     /// Whether any record so far is not rejected.

@@ -7,6 +7,8 @@
 //!    tombstones by what was sent (`row_finder`).
 //! 3. The stored row gets a *seal* of that one, which stands for it in later comparisons (`stratum_dedup::Sealer`).
 
+mod service;
+
 use std::{collections::HashMap, sync::Arc};
 
 use parking_lot::Mutex;
@@ -16,6 +18,8 @@ use stratum_format::{Additions, Row, Rows, RowsBuilder, Seal, Tombstone};
 use stratum_mask::{Kinds, MARK_KEY, Masker, Scanner, reveals_masked_text};
 use stratum_model::{Log, Masking, Origin, Signal, Span, Tenant, Value};
 
+use self::service::mask_origin;
+pub(crate) use self::service::stored_names;
 use crate::{WriteError, row_finder::fingerprint};
 
 /// The last masking that each tenant has had, compiled.
@@ -64,6 +68,7 @@ impl Record<'_, '_> {
 pub(crate) struct Mask {
     masker: Arc<Masker>,
     scanner: Scanner,
+    sealer: Sealer,
     /// What is masked of the current origin.
     of_origin: Kinds,
     unmasked: RowsBuilder,
@@ -83,10 +88,11 @@ pub(crate) struct Unmasked {
 }
 
 impl Mask {
-    pub fn new(masker: Arc<Masker>, signal: Signal) -> Self {
+    pub fn new(masker: Arc<Masker>, sealer: Sealer, signal: Signal) -> Self {
         Self {
             scanner: masker.scanner(),
             masker,
+            sealer,
             of_origin: Kinds::default(),
             unmasked: RowsBuilder::new(signal),
             unmasked_has_origin: false,
@@ -99,9 +105,15 @@ impl Mask {
         &self.masker
     }
 
+    /// That which the rows of an `origin` have.
+    pub fn service_of(&self, origin: &Origin) -> String {
+        let masked = mask_origin(&mut self.masker.scanner(), origin, self.sealer);
+        RowsBuilder::service_of(masked.as_ref().unwrap_or(origin))
+    }
+
     /// For the records that are pushed next. Returns it masked, unless that changes nothing.
     pub fn set_origin<'a>(&mut self, origin: &Origin<'a>) -> Option<Origin<'a>> {
-        let masked = self.scanner.origin(origin);
+        let masked = mask_origin(&mut self.scanner, origin, self.sealer);
         (self.of_origin, self.unmasked_has_origin) = (self.scanner.take_kinds(), false);
         masked
     }

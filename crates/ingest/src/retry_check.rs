@@ -39,6 +39,7 @@ use self::verifier::{VERDICT_LIFETIME, Verifier};
 use crate::{
     Config, WriteError,
     intake::Request,
+    masking::stored_names,
     slow_retry_checks::{Check, Checks, SlowRetryChecks, UNFINISHED_LIFETIME},
     times::Times,
 };
@@ -78,18 +79,33 @@ impl Claim {
         known.visit_matches(&request.identity, &request.findings, |it| {
             if services.is_empty() {
                 let rows = request.parts.iter().flat_map(Rows::iter);
-                services.extend(rows.map(|row| row.service()));
+                let sent = |number| request.unmasked.as_ref()?.row(number);
+                services.extend(
+                    (0..)
+                        .zip(rows)
+                        .map(|it| sent(it.0).unwrap_or(it.1).service()),
+                );
             }
             add(by_service.entry(services[it.row]).or_default(), it.times);
             if it.may_differ_in_service {
                 add(&mut of_any, it.times);
             }
         });
-        let sorted = |(name, times): (&str, _)| (name.to_owned(), Times::of(times));
+        let sealer = request.identity.unsealed().map(|it| it.sealer);
+        let mut by_name = BTreeMap::<String, Vec<_>>::new();
+        for (sent, times) in &by_service {
+            for name in stored_names(sent, sealer) {
+                by_name
+                    .entry(name)
+                    .or_default()
+                    .extend(times.iter().copied());
+            }
+        }
+        let sorted = |(name, times)| (name, Times::of(times));
         (!by_service.is_empty()).then(|| Self {
             signal: request.signal,
             times: Times::of(by_service.values().flatten().copied().collect()),
-            times_by_service: by_service.into_iter().map(sorted).collect(),
+            times_by_service: by_name.into_iter().map(sorted).collect(),
             times_of_any_service: Times::of(of_any),
         })
     }

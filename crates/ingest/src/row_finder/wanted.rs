@@ -19,7 +19,10 @@ use stratum_model::{
 };
 
 use super::Subject;
-use crate::{masking::Unmasked, times::Times};
+use crate::{
+    masking::{Unmasked, stored_names},
+    times::Times,
+};
 
 /// A hash of a service and a time. A late row has the key of some row in a full row group by chance
 /// once in 260,000 times, which costs a read.
@@ -86,9 +89,8 @@ pub(super) struct SoughtRows {
     unmasked: Option<Unmasked>,
     /// In order.
     pub probes: Vec<Probe>,
-    /// The services that a node has named, since their resources did not in text. Each has the names that they had.
-    /// So has one that is masked.
-    inferred: BTreeMap<String, BTreeSet<String>>,
+    /// By a row's service, the other names that an earlier try may have stored it under.
+    other_names: BTreeMap<String, BTreeSet<String>>,
 }
 
 impl SoughtRows {
@@ -100,8 +102,9 @@ impl SoughtRows {
             unsealed: subject.identity.unsealed(),
             unmasked: subject.unmasked.cloned(),
             probes: probes.to_vec(),
-            inferred: BTreeMap::new(),
+            other_names: BTreeMap::new(),
         };
+        // Formats 3 and 4 have no inferred services.
         let former_service = |row: Row| {
             let (origin, _) = row.restore()?;
             match attribute(&origin.resource, "service.name") {
@@ -110,26 +113,21 @@ impl SoughtRows {
                 Some(_) => None,
             }
         };
-        let rows = sought
-            .iter()
-            .map(|it| it.1)
-            .filter(|it| it.service() != UNKNOWN_SERVICE);
-        let firsts = rows.dedup_by(|a, b| {
+        let rows = (sought.iter()).map(|(probe, row)| (row.service(), sought.unmasked(probe, row)));
+        let firsts = rows.dedup_by(|(_, a), (_, b)| {
             (a.service(), a.resource_identity()) == (b.service(), b.resource_identity())
         });
-        let mut inferred = BTreeMap::<_, BTreeSet<_>>::new();
-        for row in firsts {
-            if let Some(former) = former_service(row).filter(|it| it != row.service()) {
-                (inferred.entry(row.service().to_owned()).or_default()).insert(former);
+        let mut other_names = BTreeMap::<_, BTreeSet<_>>::new();
+        for (service, sent) in firsts {
+            let names = stored_names(sent.service(), sought.unsealed.map(|it| it.sealer));
+            for name in names.chain(former_service(sent)).filter(|it| it != service) {
+                (other_names.entry(service.to_owned()).or_default()).insert(name);
             }
         }
-        for (probe, row) in sought.iter() {
-            let sent = sought.unmasked(probe, row).service();
-            if sent != row.service() {
-                (inferred.entry(row.service().to_owned()).or_default()).insert(sent.to_owned());
-            }
+        Self {
+            other_names,
+            ..sought
         }
-        Self { inferred, ..sought }
     }
 
     /// The `row` of that `probe` with nothing masked, unless it is an upload's.
@@ -138,9 +136,9 @@ impl SoughtRows {
         unmasked.unwrap_or(row)
     }
 
-    /// Under which a `row` may be stored. Formats 3 and 4 have no inferred services.
+    /// Under which a `row` may be stored.
     fn services<'a>(&'a self, row: Row<'a>) -> impl Iterator<Item = &'a str> {
-        let former = self.inferred.get(row.service()).into_iter().flatten();
+        let former = self.other_names.get(row.service()).into_iter().flatten();
         std::iter::once(row.service()).chain(former.map(String::as_str))
     }
 

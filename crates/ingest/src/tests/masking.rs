@@ -1,5 +1,6 @@
 //! Changes of the masking while a write is on its way, and retries across them once ids have expired.
 
+use itertools::iproduct;
 use stratum_catalog::RuleChange;
 use stratum_model::Masking;
 use tokio::time::sleep;
@@ -8,12 +9,24 @@ use super::*;
 
 const PAID: &str = "paid 4111111111111111";
 
+const SERVICE: &str = "pay-4111111111111111-eu";
+
+fn masking(cards: bool, keys: &[&str], patterns: &[&str]) -> Masking {
+    let [keys, patterns] = [keys, patterns].map(|all| all.iter().map(|&it| it.into()).collect());
+    Masking {
+        cards,
+        keys,
+        patterns,
+    }
+}
+
 impl Cluster {
     async fn mask_cards(&self, cards: bool) {
-        let change = RuleChange::SetMasking(Masking {
-            cards,
-            ..Masking::default()
-        });
+        self.mask(masking(cards, &[], &[])).await;
+    }
+
+    async fn mask(&self, masking: Masking) {
+        let change = RuleChange::SetMasking(masking);
         (self
             .catalog
             .change_write_rules(&Tenant::default(), change)
@@ -64,5 +77,134 @@ async fn a_late_piece_is_known_by_its_rows_whichever_try_was_masked() {
             [3, 0],
             "{masks:?}"
         );
+    }
+}
+
+/// Each of them but the first does something else to [`SERVICE`], or to the key that it is under.
+fn maskings_of_a_service() -> [Masking; 6] {
+    [
+        Masking::default(),
+        masking(true, &[], &[]),
+        masking(false, &[], &["pay"]),
+        masking(true, &[], &["-eu"]),
+        masking(false, &["service.name", "k8s.deployment.name"], &[]),
+        masking(false, &[], &["name"]),
+    ]
+}
+
+async fn write_as(
+    ingester: &Ingester,
+    (key, service): (&'static str, &'static str),
+    times: &[Nanos],
+) -> Result<Ack, WriteError> {
+    let origin = Origin {
+        resource: vec![(key.into(), service.into())],
+        ..Origin::default()
+    };
+    let logs = Vec::from_iter(times.iter().map(|&time| Log {
+        time,
+        body: "paid".into(),
+        ..Log::default()
+    }));
+    let decode = move |intake: &mut Intake| {
+        (logs.into_iter()).try_for_each(|mut log| intake.push_log(&origin, &mut log))
+    };
+    (ingester.write(ingester.admit(&Tenant::default())?, envelope(), decode)).await
+}
+
+impl Cluster {
+    async fn rows(&self) -> Vec<stratum_format::Rows> {
+        let (store, mut rows) = (self.flusher().store, Vec::new());
+        let files: Vec<_> = store.list(Kind::Data).map(Result::unwrap).collect().await;
+        for file in files {
+            let length = store.head(&file).await.unwrap().bytes;
+            let whole = store.get(&file, length).await.unwrap();
+            let entry = stratum_format::describe(&file, &whole).unwrap().entry;
+            rows.extend(stratum_format::given_rows(&entry, &whole).unwrap().0);
+        }
+        rows
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_piece_is_known_however_its_service_was_masked_and_is_now() {
+    let cluster = Cluster::with(Settings {
+        id_window: Some(Duration::from_mins(1)),
+        ..Settings::default()
+    })
+    .await;
+    let ingester = cluster.ingester(Duration::ZERO);
+    let keys = ["service.name", "k8s.deployment.name"];
+    let mut blocks = Vec::new();
+    for (first, key) in iproduct!(maskings_of_a_service(), keys) {
+        let times = [0, 2, 4, 6].map(|it| cluster.now + it + 100 * blocks.len() as Nanos);
+        cluster.mask(first.clone()).await;
+        write_as(&ingester, (key, SERVICE), &times).await.unwrap();
+        blocks.push((first, key, times));
+    }
+    sleep(Duration::from_mins(10)).await;
+    for second in maskings_of_a_service() {
+        cluster.mask(second.clone()).await;
+        for (first, key, times) in &blocks {
+            let retry = write_as(&ingester, (key, SERVICE), &times[1..]).await;
+            let case = format!("{first:?}, then {second:?}, under {key}");
+            assert_eq!(retry.unwrap().known_rows(), 3, "{case}");
+        }
+    }
+    for (_, key, times) in &blocks {
+        let other = write_as(&ingester, (key, "pay-4000000000061111-eu"), &times[1..]).await;
+        assert_eq!(other.unwrap().known_rows(), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_of_a_lost_file_is_refused_however_its_service_was_masked_and_is_now() {
+    let cluster = Cluster::new().await;
+    let (ingester, store) = (cluster.ingester(Duration::ZERO), cluster.flusher().store);
+    let write = async |number: Nanos| {
+        let times = [cluster.now - number * DAY];
+        write_as(&ingester, ("service.name", SERVICE), &times).await
+    };
+    for (number, first) in (0..).zip(maskings_of_a_service()) {
+        cluster.mask(first).await;
+        write(number).await.unwrap();
+    }
+    let files: Vec<_> = store.list(Kind::Data).map(Result::unwrap).collect().await;
+    store.delete(&files).await.unwrap();
+    for second in maskings_of_a_service() {
+        cluster.mask(second.clone()).await;
+        for (number, first) in (0..).zip(maskings_of_a_service()) {
+            let answer = write(number).await;
+            assert!(
+                (answer.as_ref()).is_err_and(|it| it.to_string().contains("may be lost")),
+                "{first:?}, then {second:?}: {answer:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn services_whose_names_are_masked_stay_apart() {
+    for (at, masking) in maskings_of_a_service().into_iter().enumerate().skip(1) {
+        let cluster = Cluster::new().await;
+        let ingester = cluster.ingester(Duration::ZERO);
+        cluster.mask(masking).await;
+        for service in [SERVICE, "pay-5555555555554444-eu"] {
+            let written = write_as(&ingester, ("service.name", service), &[cluster.now]).await;
+            written.unwrap();
+        }
+        let rows = cluster.rows().await;
+        let mut names = Vec::from_iter(rows.iter().map(|it| it.row(0).service()));
+        names.sort_unstable();
+        match at {
+            1 => assert_eq!(
+                names,
+                ["pay-************1111-eu", "pay-************4444-eu"]
+            ),
+            _ => assert!(
+                names[0] != names[1] && names.iter().all(|it| it.starts_with("masked-")),
+                "{names:?}"
+            ),
+        }
     }
 }

@@ -307,7 +307,7 @@ async fn records_that_differ_in_what_is_masked_stay_two_and_retries_one_whatever
     let maskings = [
         json!({}),
         json!({ "cards": true }),
-        json!({ "patterns": [r"\d{16}", "shipped"] }),
+        json!({ "patterns": [r"\d{16}", "shipped", "^pay"] }),
         json!({}),
     ];
     for (round, masking) in (0..).zip(&maskings) {
