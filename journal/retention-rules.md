@@ -27,3 +27,9 @@ That is why a rule may name nothing else. Cutoffs of a day or more are whole min
 
 A first merge decodes its inputs once for each class, hence the limit of 8 retentions. Each class adds its own files to every query's plan, and each cutoff within a query's range adds a piece.
 None of that has been measured at full size. A store without rules pays nothing.
+
+## Expiry as built
+
+- To tell the two apart, the leader reads the footers of the files that a rule hides, until it has found the rule's oldest record. A rule drops nothing before that, and a file that is missing or damaged counts as having such a record.
+- Only files from before a change of the rules are mixed. Each of those is rewritten once for each retention that ends in it. Space is freed after the grace period, and up to a day later, since files that share a summary go together.
+- A retention of a day or more ends on a whole minute. Indexes, summaries and some ids are kept for the longest retention, so a rule cannot remove a secret. Use a purge for that.
