@@ -139,7 +139,6 @@ These eight, in order, explain why Stratum has its shape.
 | [throttling.md](throttling.md) | a bucket that says to slow down, and why a refusal is not damage |
 | [two-faults-of-buckets.md](two-faults-of-buckets.md) | throttling within a 200, and a first start in a crowded bucket |
 | [other-stores.md](other-stores.md), [packages.md](packages.md) | GCS, Azure, R2 and Ceph behind one client; how each package is tested |
-| [new-user.md](new-user.md) | what following the manual found that no test had |
 
 ## SQL
 
@@ -211,6 +210,7 @@ These eight, in order, explain why Stratum has its shape.
 | [testing-one-rule.md](testing-one-rule.md) | senders that know which events are new, against the one rule for retries and release 0.3; a second reading of its tests |
 | [memory-runs.md](memory-runs.md) | crowds, large queries and poisoned stores against the bounds on memory |
 | [lab-runs.md](lab-runs.md) | the checker's runs after those fixes, and why some failed |
+| [new-user.md](new-user.md), [manual.md](manual.md) | what following the manual found that no test had; what the manual keeps, and what it leaves to the journal |
 | [contradictions.md](contradictions.md) | where the documents disagreed, and which sentence won |
 | [leads.md](leads.md) | what was seen or suspected, and has no test yet |
 | [testing-priorities.md](testing-priorities.md) | an independent test of priorities, admission, the window's cuts, prefiltered patterns and searches for traces, and a second reading of their changed tests |

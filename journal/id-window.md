@@ -97,3 +97,15 @@ Nor was a thin backlog among rows of the true density, which reads 4 bytes for e
 Past the window, new logs under a reused `Idempotency-Key` are left out if each equals a row of that key. No fix exists. Store `a c b` under a key in one history, and `a b c` in another. Both leave the same rows, since a row does not keep its place in its block.
 They differ only in the hash of the whole request, which tells an order only to whoever tries every one. A late `a c` under that key is a cut retry in the first, and must be left out. So it is left out in the second, and its sender is told.
 Keeping the order is what the pairs' ids did, at the size that the window is there to save. `rows_cannot_tell_a_reused_key_from_a_cut_retry_so_its_sender_is_told` has both histories. To use no key twice was for a while a rule of the interface and the guarantees, and is [advice again](ledger.md#three-other-questions-of-identity).
+
+## What a request reads
+
+| the request's records | what is read |
+|---|---|
+| are new, and younger than the window | Nothing |
+| come again in the same blocks, or have stored natural keys | The row groups that may hold them, only to verify their checksums |
+| are logs without uids that were batched anew, or that resemble a replica's | The same row groups, decoded |
+| are older than the window, or than the newest purged log | One call to the leader, the time column of the row groups and tombstones of their service and times, and whole row groups where a timestamp matches |
+| have natural keys, and a rule has dropped some level at their time | Their rows and tombstones |
+
+An ingester caches these reads, in up to an eighth of its memory for writes. New requests in the same batch wait half a second at most. `stratum_ingest_sought_records_total` and `stratum_ingest_compared_rows_total` count this work.

@@ -40,3 +40,11 @@ Four shapes failed only since decompression set aside ten times the body at once
 ## Still lost
 
 A record that is over 16 MiB once its top-level strings are cut to 1 MiB. The Collector's batcher drops it, and logs that.
+
+## The order of the cuts
+
+1. If the resource and the scope take over half of the limit, each is cut to 256 KiB, for that record alone.
+2. The longest values are cut to one length, wherever they lie, and to no less than 256 bytes. A long list or map loses its last members.
+3. If that is not enough, the longest lists of events, links and attributes lose their last ones, which are counted as dropped.
+
+The `log.record.uid` and the attributes that name the service stay whole. A retry is cut alike, and so is stored once.

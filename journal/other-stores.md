@@ -59,3 +59,17 @@ Whether R2 counts *refused* PUTs against a name's rate (the leader's probe sends
 ## Telling the bucket's reply from a gateway's
 
 - A gateway's page can come with a 200 too. So a reply counts only if it has a content type and a length of ETag that the bucket is known to give. The reply to a PUT must have no body, and must have its MD5 as its ETag or name its encryption or generation. Otherwise a listing must show the object.
+
+## What `stratum doctor` checks
+
+| check | fails if | warns if |
+|---|---|---|
+| access | an object cannot be written, or a range of it read back | |
+| conditions | a race of conditional PUTs has no winner or several | |
+| reads | an object is read as it was before it was created, replaced or deleted | |
+| listing | a new object is not listed at once | |
+| clock | | it is over a minute from this machine's |
+| versioning | | objects have version ids. On GCS it is unknown |
+| lifecycle | a rule expires or archives objects under the prefix | one moves them to another class |
+| latency | | the median GET takes over 150 ms, or the median PUT over 400 ms |
+| deletion | several objects cannot be deleted at once, or stay listed | |

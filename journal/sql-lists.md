@@ -118,3 +118,29 @@ A second engineer judged them. Those with `needs_frugal_plan()`, `overflow.slt` 
 
 A third engineer judged those two. The hostile case is as strict: it makes the same type, and must end as too large. `fuzz_sql` is as strict as at c796b1d, but for the three refusals that it names:
 its two restated forms must still equal what DataFusion alone answers, in rows and types.
+
+## Every refusal, and what to write instead
+
+| not supported | instead |
+|---|---|
+| `SIMILAR TO` | `LIKE`, or `~` with a regular expression |
+| `TABLESAMPLE`, `PREWHERE`, `WITH ROLLUP`, `CONNECT BY`, `SETTINGS` and other dialects' clauses | `WHERE random() < 0.01`, `WHERE`, `GROUP BY ROLLUP (...)`, `WITH RECURSIVE` |
+| A subquery in the `ON` of an outer join that refers to both sides; an aggregate in a subquery of outer columns alone | a join |
+| `random()` in a correlated `IN` or scalar subquery that lies within another correlated subquery, or in a recursion | `EXISTS`, or a join |
+| `NATURAL` over unnamed outputs of one function, such as `max(a)` and `max(b)` | an alias for each |
+| `DISTINCT` in a statistic such as `corr`, in a window or under `ROLLUP` | `SELECT DISTINCT` in a subquery |
+| `AT TIME ZONE '+09:00'`, whose sign PostgreSQL reverses | `AT TIME ZONE 'Asia/Tokyo'` or `AT TIME ZONE INTERVAL '+09:00'` |
+| `INTERVAL '1.5' HOUR`, which PostgreSQL cuts down to an hour | `INTERVAL '1.5 hours'` |
+| A `CHAR(n)` beside a text that ends in a space, unless that is a literal to compare it with. Showing one that needs padding, once `CASE`, `coalesce` or `UNION` has mixed it with other texts, unless those are literals that it differs from. One in a struct, and a cast to `CHAR(n)[]` | `TEXT`, with `rtrim` or `rpad` |
+| A shift or `to_hex` whose result depends on whether a literal, or a value of unknown origin, is an `INT` or a `BIGINT`, as `1 << 40` does | `CAST(1 AS BIGINT) << 40` |
+| A power of a decimal with over 15 significant digits before its point, if it is constant, is cast to an integer or a decimal, or stands before `%` | a power of a `DOUBLE`, or a product of decimals |
+| `unnest(x)` and `x[1]` of a list of lists; `x[2:3][1]` | `unnest(flatten(x))`, `x[1][2]` or `array_element(x, 1)`; `(x[2:3])[1]` |
+| A text beside a number among the results of a `CASE` or in a column of a `UNION`, unless it is a quoted literal | a cast of one or the other |
+| `x ~ a \|\| b` outside a condition, where PostgreSQL joins `b` to the result of the test | `x ~ (a \|\| b)` |
+| `NULLS FIRST` or `NULLS LAST` in `array_agg(DISTINCT …)` of lists or structs, unless it is the default | `SELECT DISTINCT` in a subquery |
+| `unnest` among the outputs of `DISTINCT ON` | `unnest` in a query around it |
+| One subquery in `GROUP BY` and another in `ORDER BY` | Select the sort key too, and sort by its alias |
+| `count(DISTINCT *)`, and a star in any function but `count` | `count(DISTINCT t.*)`, or the columns' names |
+| In a template of `to_timestamp` or `to_date`: ISO weeks, eras, `TZ`, and `T` before `HH24` without quotes. `to_char` of an interval with `%` | `'YYYY-MM-DD"T"HH24:MI:SS TZH:TZM'`; `'HH24:MI:SS'` |
+| `FETCH FIRST` with `TIES` or `PERCENT`; `percentile_disc` | a filter on `rank()` or `cume_dist()`; `percentile_cont` |
+| A recursion that names itself only in a subquery, starts a column with an integer and goes on with fractions (or with a decimal, and goes on with more places), or has a `LIMIT` | a join; `CAST(0 AS DOUBLE)`; a `LIMIT` on the query that reads it |

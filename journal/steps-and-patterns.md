@@ -86,3 +86,9 @@ to either side. Counting all 20M spans of 50 s of the whole company by `in_trace
 `shard=3` was read as a field, and found nothing in a body. Looking in both for every `name:value` would make each field test read bodies.
 So only the two shapes that logs are full of look in both: `name=value`, and `host:port`. For the rest, `/hints` tries the quoted form
 when a search is empty. Hints are a route of their own, so that a script's or an alert's empty search costs no more than before.
+
+## How `/difference` samples
+
+It proposes values from about 5,000 rows of each side, and then counts them in all rows. So the `rows` and `total` of `selection` and `baseline` are exact. The sample is the same each time, and includes the 20 most common lines of each side.
+
+Beyond 250,000 matches it is drawn from the ends of up to 12 slices of each range, and can miss a short burst. Beyond 5 million matches in over 40 services, only the four that grew most and the four busiest are examined, and `shortlist` names them.

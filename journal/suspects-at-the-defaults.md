@@ -61,3 +61,12 @@ every job that ends, and every service that is renamed, would be one. It ranks b
 ## The cost
 
 The median answer on these faults went from between 0.5 and 1.1 s to between 1.5 and 4 s, as the baseline is larger. The later figures are of a build with little optimisation on a busy machine, so they are upper bounds. The bound on rows is unchanged.
+
+## The sampling as built
+
+| where there are | it reads |
+|---|---|
+| over 120,000 rows in a selection of over five minutes | First only the times in which some service's errors, durations or traffic changed most, if those are at most half of it. If they yield no suspect, all of it |
+| over 120,000 rows in the selection, or 360,000 around it | A share of the traces, each of them whole. Lines that repeat at one time outside traces are counted, and get the same share |
+| over a million rows on one side | Four windows of at least a second. A span that outlasts its window is measured only if it is a call, or has no children |
+| over a million rows on one side, from over 40 services | Only the services that the search names, and the 12 whose errors, durations or traffic changed most. A slow network then shows as its caller's own time, unless both ends are among them |
