@@ -92,7 +92,7 @@ impl Catalog {
         };
         let mut catalog = Self::start_in(context, peers, &cancel);
         catalog.store_id = manifest.id.as_str().into();
-        catalog.masking_secret = blake3::derive_key("stratum masking", secret.as_bytes());
+        catalog.masking_secret = blake3::hash(manifest.masking_secret().as_bytes()).into();
         let directory = system::KeyDirectory::new(&catalog.link);
         keys.set_directory(directory.clone());
         let Self { link, stop, .. } = catalog.clone();

@@ -51,8 +51,8 @@ impl Catalog {
         }
     }
 
-    /// A secret of the store and its copies, for hashes from which a masked value must not be guessed. It follows from
-    /// the cluster manifest, and is in no other object.
+    /// A secret of the store and its copies, for hashes from which a masked value must not be guessed. It is in the
+    /// cluster manifest, and in no other object.
     pub fn masking_secret(&self) -> [u8; 32] {
         self.masking_secret
     }

@@ -37,6 +37,9 @@ pub struct ClusterManifest {
     pub id: String,
     /// Keeps strangers off the port for peers. To be a node takes more: see `node_keys`.
     pub secret: String,
+    /// See [`Self::masking_secret`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    masking_secret: Option<String>,
     pub settings: Settings,
 }
 
@@ -52,8 +55,16 @@ impl ClusterManifest {
             format: format_at(level),
             id: format!("{:016x}", rand::random::<u64>()),
             secret: format!("{:032x}", rand::random::<u128>()),
+            masking_secret: None,
             settings,
         }
+    }
+
+    /// Stored ids depend on it, and an admin may change the other secret. So it follows from that one only until the
+    /// format allows masking. From then on it is written down.
+    pub fn masking_secret(&self) -> String {
+        let derive = || blake3::derive_key("stratum masking", self.secret.as_bytes());
+        (self.masking_secret.clone()).unwrap_or_else(|| blake3::Hash::from(derive()).to_string())
     }
 
     /// Either copy, whatever else is in the store.
@@ -282,7 +293,11 @@ impl ClusterManifest {
     }
 
     fn encode(&self) -> Bytes {
-        let json = serde_json::to_vec_pretty(self);
+        let may_mask = self.format >= format_at(Level::WRITE_RULES);
+        let json = serde_json::to_vec_pretty(&Self {
+            masking_secret: may_mask.then(|| self.masking_secret()),
+            ..self.clone()
+        });
         json.expect("plain data always encodes").into()
     }
 

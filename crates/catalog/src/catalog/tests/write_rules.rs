@@ -58,3 +58,29 @@ async fn masking_needs_the_level_at_which_every_node_masks() {
     let refusal = catalog.change_write_rules(&tenant, cards()).await;
     assert!(refusal.unwrap_err().to_string().contains("stratum upgrade"));
 }
+
+/// As docs/access.md says to change it.
+#[tokio::test]
+async fn the_secret_of_masking_outlasts_a_change_of_the_clusters() {
+    for new_store_level in [Level::OLDEST_WRITTEN, Level::NEWEST] {
+        let config = Config {
+            new_store_level,
+            ..Config::default()
+        };
+        let store = Store::in_memory();
+        let before = join(&store, config.clone()).await;
+        before.upgrade().await.unwrap();
+
+        let (bucket, path) = (store.raw(), "cluster/charter.json".into());
+        let stored = bucket.get(&path).await.unwrap().bytes().await.unwrap();
+        let mut manifest: serde_json::Value = serde_json::from_slice(&stored).unwrap();
+        manifest["secret"] = "another".into();
+        let edited = manifest.to_string().into();
+        bucket.put(&path, edited).await.unwrap();
+        let after = Catalog::start(store, config, CancellationToken::new()).await;
+        assert_eq!(after.unwrap().masking_secret(), before.masking_secret());
+
+        let other = join(&Store::in_memory(), Config::default()).await;
+        assert_ne!(other.masking_secret(), before.masking_secret());
+    }
+}
