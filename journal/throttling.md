@@ -60,6 +60,9 @@ So small a store spends most of its allowance on writing and merging. Its window
 
 The window's follower ranks with people, since those wait for its blocks. Ranking by the number of GETs was turned down by reasoning: people with cheap queries would come back sooner, and the others would all time out.
 
+**A GET that pauses cannot be hastened.** The simulation in which people pass background work failed in 5 of 498 runs, and was at first taken for a flaky test. A person had joined a panel's GET that was in its pause after a refusal, which had grown to a second or more. That was a second pacing beside the budget's.
+While the budget has a limit, the pause now stays at 100 ms, and the GET waits in the queue, where it has a rank. The unchanged test then passed in 1,500 of 1,500 runs. What this does for the table above was not measured.
+
 ## Not done
 
 - PUTs are retried patiently but not paced, so a limit below what ingest alone needs is still asked for more than it serves.

@@ -220,7 +220,8 @@ impl Bucket {
         };
         let (outage, timeout) = (&self.outage, self.backend.timeout);
         let answers = outage.answers();
-        match retry_unless(|| outage.is_on(), "GET", timeout, attempt).await {
+        let is_paced = || self.budget.is_limited();
+        match retry_unless(|| outage.is_on(), is_paced, "GET", timeout, attempt).await {
             Err(error) if outage.is_on() => Err(error),
             // The client reports a range that starts past the end like any passing fault.
             Err(StoreError::Unavailable(_)) if self.ends_before(object, range.end, reads).await => {

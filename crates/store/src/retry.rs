@@ -55,12 +55,14 @@ pub(crate) async fn retry<T, F: Future<Output = Result<T, Failure>>>(
     timeout: Duration,
     attempt: impl Fn(Duration) -> F,
 ) -> Result<T> {
-    retry_unless(|| false, operation, timeout, attempt).await
+    retry_unless(|| false, || false, operation, timeout, attempt).await
 }
 
-/// As [`retry`], but it gives up early if another attempt `is_futile`.
+/// As [`retry`], but it gives up early if another attempt `is_futile`. While an attempt `is_paced` by a queue, the pause
+/// after a request to slow down does not grow, since nobody can hasten a request that is pausing.
 pub(crate) async fn retry_unless<T, F: Future<Output = Result<T, Failure>>>(
     is_futile: impl Fn() -> bool,
+    is_paced: impl Fn() -> bool,
     operation: &'static str,
     mut timeout: Duration,
     attempt: impl Fn(Duration) -> F,
@@ -85,7 +87,10 @@ pub(crate) async fn retry_unless<T, F: Future<Output = Result<T, Failure>>>(
         };
         metrics::counter!("stratum_store_failures_total", "operation" => operation).increment(1);
         let (is_hopeless, pause_max) = if matches!(error, StoreError::SlowDown(_)) {
-            pause = pause.max(SLOW_DOWN_PAUSE_MIN);
+            pause = match is_paced() {
+                true => SLOW_DOWN_PAUSE_MIN,
+                false => pause.max(SLOW_DOWN_PAUSE_MIN),
+            };
             (paused >= SLOW_DOWN_TIMEOUT, SLOW_DOWN_PAUSE_MAX)
         } else {
             attempts += 1;
