@@ -15,8 +15,8 @@ pub enum CatalogError {
     Expired(SnapshotNumber),
     #[error("there is no snapshot {0} yet: pass one that an earlier answer gave")]
     UnknownVersion(SnapshotNumber),
-    /// The caller's bug.
-    #[error("the catalog was misused: {0}")]
+    /// The request is wrong, or the store's feature level or limits do not allow it.
+    #[error("the catalog refused this: {0}")]
     Invalid(String),
     /// Needs an operator.
     #[error("this store cannot be used: {0}")]

@@ -72,7 +72,7 @@ pub async fn run(args: Args) -> Result<()> {
         "{}{} against {}",
         if answer.sampled { "a sample of " } else { "" },
         output::counted(answer.selection.traces, "trace"),
-        answer.baseline.traces
+        output::counted(answer.baseline.traces, "trace")
     );
     for LeftOut { service, level } in &answer.left_out {
         output::warn(inert(&format!(

@@ -240,7 +240,7 @@ async fn exit_codes_tell_failures_apart() {
         "old.log",
         "2001-01-01T00:00:00Z up\n".repeat(30_000) + "2101-01-01T00:00:00Z down\n",
     );
-    let refusal = "30,001 lines refused: older than the retention, or over a day in the future. Old logs need a new store";
+    let refusal = "30,001 lines refused: older than the retention, or over a day in the future. Old logs need a longer `stratum retention`, or a new store";
     check(&["ingest", "old.log"], 5, refusal).await;
     shell.append("app.log.xz", b"\xfd7zXZ\0\0\x04\n");
     check(&["ingest", "app.log.xz"], 5, "xzcat").await;
