@@ -125,6 +125,22 @@ test("Find the cause looks at the whole range, and not at a spike within the inc
   expect(await page.getByRole("button", { name: "The whole range" }).getAttribute("aria-pressed")).toBe("true");
 });
 
+test("the first minute of a lasting incident, as in an alert's link, leads to its cause", async () => {
+  const began = Math.floor(Date.now() / 60_000) * 60_000 - 3 * 3_600_000;
+  const lines = Array.from({ length: 6000 }, (_, at): Line => {
+    const ms = began - 600_000 + at * 200;
+    const fails = ms >= began + 45_000 && at % 5 === 0;
+    return fails ? { ms, body: "no route to the bank", level: "ERROR" } : { ms, body: "paid" };
+  });
+  await cluster.send("/v1/logs", logs({ "service.name": "lasting" }, lines));
+  const [from, to] = [began, began + 60_000].map((ms) => new Date(ms).toISOString()) as [string, string];
+  const page = await open(address("/logs", { q: "service:lasting level:error", from, to }));
+  await settledTotal(page);
+  await press(page, "Find the cause");
+  await press(page, "Compare with only the time before");
+  await expect.poll(() => page.locator(".suspects h4").allInnerTexts()).toEqual(["lasting"]);
+});
+
 test("a span without an end is said to have none", async () => {
   const request = spans({ "service.name": "endless" }, [
     { traceId: traceId(7), spanId: spanId(7), ms: Date.now() - 1000, lastsMs: 1, name: "hang" },

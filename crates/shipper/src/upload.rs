@@ -25,8 +25,7 @@ pub const REQUESTS_IN_FLIGHT_MAX: usize = 8;
 const TIMEOUT: Duration = Duration::from_secs(120);
 /// Raising the retention of this store may not help: it reaches back only as far as the store has
 /// not yet dropped rows for good.
-const OLD_LINES_ADVICE: &str =
-    ". Old logs need a longer `stratum retention`, or a new store: stratum serve --store ./archive --retention 10y";
+const OLD_LINES_ADVICE: &str = ". Old logs need a longer `stratum retention`, or a new store: stratum serve --store ./archive --retention 10y";
 
 #[derive(Clone)]
 pub struct Export {

@@ -202,7 +202,7 @@ export const values = route<
   SearchAnswer & { values: ValueCount[]; more: boolean }
 >("/values");
 export const difference = route<Around, Differences>("/difference");
-export const suspects = route<{ only_matching?: boolean }, SuspectList>("/suspects");
+export const suspects = route<{ only_matching?: boolean; around_to?: string }, SuspectList>("/suspects");
 export const patterns = route<{ limit: number }, PatternList>("/patterns");
 export const table = route<unknown, StatsTable>("/table");
 export const hints = route<unknown, SearchAnswer & { hints: Hint[] }>("/hints");

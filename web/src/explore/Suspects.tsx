@@ -9,12 +9,14 @@ import { Caveats, Cost } from "../ui/Cost";
 import { Icon } from "../ui/Icon";
 import { Failure, Loading, Notice } from "../ui/Notice";
 import { plural, whole } from "../ui/numbers";
-import { Link, update } from "../url/navigation";
+import { Link, update, useRoute } from "../url/navigation";
 import { traceRoute } from "../url/route";
 import { bandTerms, type Band } from "./heat";
 
 /** More can be compared with each other. */
 const TRACES_FEW = 100;
+/** As `why`, ends the baseline with the selection. An alert's link has only the start of its incident. */
+const BEFORE = "before";
 
 const KINDS: Record<api.Evidence["kind"], string> = {
   slow_call: "Slow calls",
@@ -29,8 +31,10 @@ const KINDS: Record<api.Evidence["kind"], string> = {
 
 /** `scope` is the whole chart. The server chooses the baseline. With a `band`, only such spans' traces are selected. */
 export function Suspects({ scope, spike, band }: { scope?: api.Scope; spike: Range; band?: Band }) {
+  const isAgainstBefore = useRoute().params.why === BEFORE;
   const request = scope && {
     ...{ ...scope, ...spike, round: undefined },
+    ...(isAgainstBefore && { around_to: spike.to }),
     ...(band && { filters: [...(scope.filters ?? []), bandTerms(band)], only_matching: true }),
   };
   const { data, error } = useQuery({
@@ -46,7 +50,7 @@ export function Suspects({ scope, spike, band }: { scope?: api.Scope; spike: Ran
         ) : !data || !scope ? (
           <Loading>Comparing traces</Loading>
         ) : data.suspects.length === 0 ? (
-          <NoSuspects answer={data} />
+          <NoSuspects answer={data} isAgainstBefore={isAgainstBefore} />
         ) : (
           <ol className="suspects">
             {data.suspects.map((suspect, index) => (
@@ -75,7 +79,8 @@ export function Suspects({ scope, spike, band }: { scope?: api.Scope; spike: Ran
           <p>
             {data.sampled && <b>Sampled: </b>}
             {plural(data.selection.traces, data.shortlist ? "trace" : "whole trace")} of the selection against{" "}
-            {whole(data.baseline.traces)} others{data.services.length > 0 && `, through ${data.services.join(", ")}`}.
+            {whole(data.baseline.traces)} {isAgainstBefore ? "earlier ones" : "others"}
+            {data.services.length > 0 && `, through ${data.services.join(", ")}`}.
             {data.shortlist &&
               ` Only the ${plural(data.shortlist.length, "service")} whose counts changed most were read.`}
           </p>
@@ -115,7 +120,7 @@ function Evidence({ service, evidence, scope }: { service: string; evidence: api
   );
 }
 
-function NoSuspects({ answer }: { answer: api.SuspectList }) {
+function NoSuspects({ answer, isAgainstBefore }: { answer: api.SuspectList; isAgainstBefore: boolean }) {
   if (answer.shortlist?.length === 0)
     return (
       <Notice title="Nothing stands out">No service fails more, is slower or is quieter here than around it.</Notice>
@@ -126,7 +131,13 @@ function NoSuspects({ answer }: { answer: api.SuspectList }) {
     return <Notice title="There is nothing to compare with">Little is stored around this time.</Notice>;
   return (
     <Notice title="Nothing stands out">
-      <p>No call, operation or message is clearly worse here than around it.</p>
+      <p>No call, operation or message is clearly worse here than {isAgainstBefore ? "before" : "around"} it.</p>
+      {!isAgainstBefore && (
+        <>
+          <p>Trouble that went on afterwards looks usual.</p>
+          <button onClick={() => update({ why: BEFORE })}>Compare with only the time before</button>
+        </>
+      )}
       <button onClick={() => update({ why: undefined, slow: undefined })}>Compare the rows' fields instead</button>
     </Notice>
   );
