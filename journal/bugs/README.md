@@ -46,7 +46,7 @@ Found on release 0.3, or while its bugs were fixed. VA are of kinds that people 
 | [VA11](../habits-in-searches.md) | MCP's `trace` cuts off the span that failed | fixed |
 | [VA12](../alerts-delivery.md) | A restarted Alertmanager never resolves the page | fixed |
 | [VA13](../two-faults-of-buckets.md) | Throttling within a 200 is taken for an outage | fixed |
-| [VA14](VA14-a-lost-boundary-file.md) | A lost boundary file has the leader repeat a PUT, in silence | open |
+| [VA14](fixed/VA14-a-lost-boundary-file.md) | A lost boundary file has the leader repeat a PUT, in silence | fixed |
 | [VA15](../two-faults-of-buckets.md) | A first start fails beside 80,000 other objects | fixed |
 | [VB1](../habits-in-searches.md) | Pasted LogQL and TraceQL are taken for searches | fixed |
 | [VB2](../card-masking.md) | The supplied masking misses cards, and masks an order's id | fixed as far as patterns can |

@@ -97,11 +97,17 @@ impl ObjectStore for GatedStore {
             let (payload, options) = (stored.clone(), options.clone());
             async move { objects.put_opts(&path, payload, options).await }
         };
-        let put = self
-            .hedge
-            .send(is_of_log(path), put)
-            .await
-            .map_err(redact)?;
+        let put = match self.hedge.send(is_of_log(path), put).await {
+            // SlateDB updates only its boundary files. If one is lost, 0.18 repeats that update for
+            // ever. Creating it is safe: one that exists refuses that too, and SlateDB reads it again.
+            Err(Error::Precondition { .. } | Error::NotFound { .. })
+                if matches!(options.mode, PutMode::Update(_)) =>
+            {
+                options.mode = PutMode::Create;
+                return self.put_opts(path, payload, options).await;
+            }
+            put => put.map_err(redact)?,
+        };
         self.epochs.note_write(path, payload).await;
         Ok(put)
     }

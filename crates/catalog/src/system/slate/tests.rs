@@ -113,6 +113,29 @@ async fn compacts_in_a_folder_whose_clock_was_set_back() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lost_boundary_file_is_written_again_and_old_manifests_are_collected() {
+    let objects = Arc::new(FaultyStore::default());
+    let store = Store::from_object_store(objects.clone());
+    let (raw, boundary) = (store.raw(), "catalog/gc/manifest.boundary".into());
+    raw.put(&boundary, "0".into()).await.unwrap();
+    // A day ahead, so that every manifest looks old.
+    let slate = open(&store, store.now().await.unwrap() + DAY).await;
+    sleep(Duration::from_secs(30)).await;
+    flush_tables(&slate.db, 2).await;
+    let written = slate.db.manifest().id();
+    flush_tables(&slate.db, 1).await;
+
+    // Without a delay, a loop of requests would keep the paused clock from advancing.
+    objects.fail_under(Some(("catalog/gc", Fault::Delay(Duration::from_secs(1)))));
+    raw.delete(&boundary).await.unwrap();
+    sleep(Duration::from_mins(11)).await;
+    let found = raw.get(&boundary).await.unwrap().bytes().await.unwrap();
+    assert!(str::from_utf8(&found).unwrap().parse::<u64>().unwrap() >= written);
+    let manifest = format!("catalog/manifest/{written:020}.manifest").into();
+    assert!(raw.head(&manifest).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_compactor_that_hangs_is_started_again() {
     let objects = Arc::new(FaultyStore::default());
     let slate = open(&Store::from_object_store(objects.clone()), NOW).await;
