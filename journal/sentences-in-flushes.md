@@ -29,7 +29,7 @@ zstd at level 3 saves up to a byte, for half as much time again. The simplest wa
 
 - Writers: about 0.8 µs a log (c), on a second thread. Encoding took 4,420 and 4,550 ns a log by the clock without it, and 4,530 twice with it (m).
 - **The upload has 27% more bytes, which adds about 9 ms to the ack of a flush of 40,000 logs (c).** Acks have not been timed. The first merge reads those bytes too, and drops them.
-- A flush of under 16,000 logs, a degraded one and a rewritten one have no sentences. Their homes cut the bodies, as before.
+- A flush of under 16,000 logs, a degraded one and a rewritten one have no sentences. Nor has one whose words [take over 16 MiB](bugs/fixed/N-a-flush-of-many-words-passes-the-memory.md). Their homes cut the bodies, as before.
 
 **Wrong guess: that the home would fetch less.** It wants 33 bytes a log in place of 58. But the bodies lie between the narrow columns, and reads are joined across gaps of 256 KiB, so it fetches 77 in place of 71 (m).
 Putting all narrow columns first would halve that. It would also triple what a reader of a few whole rows fetches, which is about as many bytes a second (c), so the layout stays.

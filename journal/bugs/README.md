@@ -15,6 +15,7 @@ Found on release 0.3, or while its bugs were fixed. VA are of kinds that people 
 | | bug | state |
 |---|---|---|
 | [KN129](fixed/N-masking-misses-some-notations.md) | Masking missed three notations | fixed |
+| [N](fixed/N-a-flush-of-many-words-passes-the-memory.md) | A flush of many distinct words takes an ingester past its memory | fixed; caused by a speed-up |
 | [KN103](fixed/KN103-a-frozen-restore-harms-the-store.md) | A frozen restore can leave the catalog unusable | fixed |
 | [KN104](fixed/KN104-a-purged-log-returns-under-its-key.md) | A purged log returns in a cut retry under its own key | fixed at level 3 |
 | [KN105](KN105-a-purged-line-returns.md) | A purged line returns by syslog or `/api/v1/lines` | fixed; for syslog it is a stated limit |

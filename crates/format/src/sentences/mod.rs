@@ -31,8 +31,11 @@ const FIRST_LONG_SEPARATOR: u32 = BREAK + 1;
 /// Shared by all the separators that came too late for a code of their own.
 pub const OTHER_SEPARATOR: u32 = (1 << SEPARATOR_BITS) - 1;
 const WORDS_MAX: usize = 1 << (u32::BITS - SEPARATOR_BITS);
-/// Sentences that take more before compression are not stored.
+/// Stored sentences that take more once they are decompressed are damaged.
 const PLAIN_BYTES_MAX: usize = 64 << 20;
+/// Sentences that take more memory are not stored. Encoding them takes a few times as much. Those of
+/// usual logs take about a third of it.
+const CUT_BYTES_MAX: usize = PLAIN_BYTES_MAX / 4;
 
 /// Those of up to [`Self::ROWS_MAX`] rows.
 pub struct Sentences {
@@ -60,13 +63,18 @@ impl Sentences {
     /// So a row's number, and the number of a value or of NULL, fit 16 bits.
     pub const ROWS_MAX: usize = u16::MAX as usize;
 
-    /// As they are stored. `None` if the bodies are too long for that.
+    /// As they are stored. `None` if the bodies have too many words for that.
     pub(crate) fn encode<'a>(
         bodies: impl ExactSizeIterator<Item = Option<&'a str>>,
     ) -> Option<Vec<u8>> {
         let mut cutter = SentenceCutter::new(bodies.len());
-        let mut number = |body: &str| 1 + cutter.number(body.as_bytes(), false) as u16;
-        let of_rows = bodies.map(|it| it.map_or(0, &mut number)).collect();
+        let mut of_rows = Vec::with_capacity(bodies.len());
+        for body in bodies {
+            of_rows.push(body.map_or(0, |it| 1 + cutter.number(it.as_bytes(), false) as u16));
+            if cutter.memory_bytes() > CUT_BYTES_MAX {
+                return None;
+            }
+        }
         let sentences = cutter.finish(of_rows)?;
 
         let words = Vec::from_iter(sentences.distinct.items().iter().map(|it| it.to_le_bytes()));
@@ -83,7 +91,7 @@ impl Sentences {
             lengths: (sentences.distinct.iter().map(|it| it.len() as u64)).collect(),
             of_rows: of_rows.collect(),
         });
-        (plain.len() <= PLAIN_BYTES_MAX).then(|| compress(&plain))
+        Some(compress(&plain))
     }
 
     /// What `stored` ones take once they are decompressed, which this does not do.
@@ -135,7 +143,25 @@ impl Sentences {
 
 #[cfg(test)]
 mod tests {
+    use stratum_fuzz::Rng;
+
     use super::*;
+
+    /// No account meters the thread that cuts them. Short words that never recur cost the most.
+    #[test]
+    fn cutting_takes_bounded_memory_however_many_words_the_bodies_have() {
+        let mut sizes = [100, 1000, 1500, 2000, 10_000].into_iter();
+        stratum_fuzz::run(5, 64 << 20, |random| {
+            let mut letter = |at: usize| match at % 6 {
+                0 => ' ',
+                _ => random.random_range('g'..='z'),
+            };
+            let bodies = (0..sizes.next().unwrap_or(10_000))
+                .map(|_| String::from_iter((0..2000).map(&mut letter)));
+            let bodies = stratum_fuzz::uncounted(|| Vec::from_iter(bodies));
+            Sentences::encode(bodies.iter().map(|it| Some(it.as_str()))).is_some()
+        });
+    }
 
     /// As a bug in a writer would damage them, behind their checksum.
     #[test]
