@@ -43,6 +43,7 @@ Found on release 0.3, or while its bugs were fixed. VA are of kinds that people 
 | [VA7](../habits-in-searches.md) | A span's id, or a trace's id in quotes, finds nothing | fixed; a bare id of a span gets a hint |
 | [VA8](../habits-in-searches.md) | A wildcard in double quotes excludes nothing | fixed |
 | [VA9](../habits-in-searches.md) | An attribute named `host` or `service` gets no rows and no hint | fixed |
+| [N](N-a-full-cache-disk-stops-erasure.md) | After a cache's disk was full, no purge is ever erased | fixed, but the node stops using that disk |
 | [VA10](../habits-in-searches.md) | A time in the search is cut to the last hour, unsaid | fixed |
 | [VA11](../habits-in-searches.md) | MCP's `trace` cuts off the span that failed | fixed |
 | [VA12](../alerts-delivery.md) | A restarted Alertmanager never resolves the page | fixed |

@@ -40,6 +40,8 @@ const WRITE_BUFFERS_BYTES: u64 = 3 * BLOCK_BYTES;
 const DISK_BYTES_MIN: u64 = 4 * BLOCK_BYTES;
 /// By then the bucket would have been quicker.
 const DISK_TIMEOUT: Duration = Duration::from_millis(250);
+/// A panic of foyer's can leave an erasure waiting for ever. The next attempt then ends at once.
+const CLEAR_TIMEOUT: Duration = Duration::from_secs(60);
 /// The disk is overwritten no faster than this, but for a burst of a quarter of it. A busy node reads its size
 /// in a minute or two, and would pay for copies that were gone before anybody came back for them.
 const DISK_TURNOVER: Duration = Duration::from_mins(30);
@@ -248,8 +250,11 @@ impl Cache {
         reason = "foyer gives out its files only as raw descriptors"
     )]
     pub async fn erase(&self) -> std::io::Result<()> {
-        // Having forgotten its entries it writes to every block, which fails on a full disk.
-        self.entries.clear().await.ok();
+        // foyer empties its memory first, and its outcome tells only of the disk. That fails if it is full.
+        // After failed writes foyer may panic here, but only when it has nothing left to write.
+        let entries = self.entries.clone();
+        let cleared = tokio::spawn(async move { entries.clear().await });
+        tokio::time::timeout(CLEAR_TIMEOUT, cleared).await?.ok();
         self.inserted_bytes.store(0, Relaxed);
         let Some(disk) = self.disk.clone() else {
             return Ok(());
@@ -431,6 +436,39 @@ mod tests {
         for (key, _) in (0..40).map(extent) {
             assert!(cache.in_memory(&key).is_none() && !cache.may_be_on_disk(&key));
         }
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_disk_is_erased_after_failed_writes_have_stopped_its_flusher() {
+        use std::os::fd::AsRawFd;
+
+        use nix::{
+            fcntl::{FcntlArg, SealFlag, fcntl},
+            sys::memfd::{MFdFlags, memfd_create},
+        };
+
+        let file = memfd_create("cache", MFdFlags::MFD_ALLOW_SEALING).unwrap();
+        let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+        let is_blank = || std::fs::read(&path).unwrap().iter().all(|it| *it == 0);
+        let disk = foyer::FileDeviceBuilder::new(&path).with_capacity(12 * BLOCK_BYTES as usize);
+        let cache = Cache::build(BLOCK_BYTES, Some(disk.build().unwrap()));
+        let cache = cache.await.unwrap();
+        // Two fill a block. Returns whether foyer has panicked.
+        let spill = async |index: u8| {
+            let bytes = Bytes::from(vec![index; 3 << 20]);
+            cache.insert(extent(0).0.0.at(Extent::of(0, &bytes)), bytes);
+            cache.empty_memory();
+            let entries = cache.entries.clone();
+            let flushed = tokio::spawn(async move { entries.storage().wait().await });
+            flushed.await.is_err()
+        };
+        assert!(!spill(1).await && !spill(2).await && !is_blank());
+        fcntl(&file, FcntlArg::F_ADD_SEALS(SealFlag::F_SEAL_WRITE)).unwrap();
+        assert!(!spill(3).await && !spill(4).await && spill(5).await);
+        cache.insert(extent(6).0, extent(6).1);
+        cache.erase().await.unwrap();
+        assert!(is_blank() && cache.in_memory(&extent(6).0).is_none());
     }
 
     #[tokio::test]
