@@ -324,6 +324,8 @@ async fn records_that_differ_in_what_is_masked_stay_two_and_retries_one_whatever
     }
 
     // Two of the rounds are stored in clear.
+    let by_sql = format!("logs WHERE card_number(body) = '{CARD}'");
+    assert_eq!(bed.count(&by_sql).await, 4);
     for (query, signal, rows) in [
         ("stratum.has:card", "logs", 16),
         ("stratum.has:card", "spans", 4),
