@@ -81,4 +81,6 @@ A tenant that has never masked anything pays one test for each record.
 ## Muting
 
 A mute is another of a tenant's write rules, and reaches nodes the same way. It is not enforced at the commit, since a log that slips through does no harm. A muted log is a rejected record like one that is too old, so the rule for retries needed nothing new.
-It is judged before any id is asked about. So the retry of a stored log without a time is counted as rejected while the mute lasts. To acknowledge it would take an id and a look-up for each log of the very flood that is being shed.
+Which mutes an answer shows was first worked out from a search's text. It is now told from the `ScanRequest`s that a request starts, so SQL and LogQL need nothing of their own. Flight's messages have a field for metadata, but JDBC's and ADBC's users would not see it.
+
+A mute is judged before any id is asked about. So the retry of a stored log without a time is counted as rejected while the mute lasts. To acknowledge it would take an id and a look-up for each log of the very flood that is being shed.

@@ -265,6 +265,7 @@ impl Asked {
         );
         let replier = Replier {
             budget: replies.clone(),
+            muted: self.queries.muted(),
             answer: Answer {
                 value: (),
                 snapshot,

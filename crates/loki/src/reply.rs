@@ -11,7 +11,7 @@ use stratum_http::failure::{Failure, FailureBody};
 use stratum_logql::Labels;
 use stratum_model::Nanos;
 use stratum_query::Answer;
-use stratum_query_http::{lazy::Seq, reply_budget::ReplyBudget};
+use stratum_query_http::{Muted, lazy::Seq, reply_budget::ReplyBudget};
 
 use crate::{lines::Line, metrics::Vector, query::Instants};
 
@@ -24,9 +24,9 @@ const MAY_LACK: &str =
 pub struct Envelope<T> {
     /// Always `success`.
     status: &'static str,
-    /// Only if the answer is stale.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    warnings: Option<[&'static str; 1]>,
+    /// Only if the answer is stale, or a mute may have thinned it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    warnings: Vec<String>,
     data: T,
 }
 
@@ -67,6 +67,7 @@ pub fn refuse(failure: Failure, _: &HeaderMap) -> Response {
 pub struct Replier {
     pub budget: ReplyBudget,
     pub answer: Answer<()>,
+    pub muted: Vec<Muted>,
 }
 
 impl Replier {
@@ -84,9 +85,13 @@ impl Replier {
     }
 
     pub fn data(&self, data: impl Serialize) -> Result<Response, Failure> {
+        let stale = self.answer.stale.then(|| MAY_LACK.to_owned());
+        let muted = self.muted.iter().map(|Muted { service, from, until, .. }| {
+            format!("{service} was muted from {from} until {until}, so some of its logs may be missing")
+        });
         self.bare(&Envelope {
             status: "success",
-            warnings: self.answer.stale.then_some([MAY_LACK]),
+            warnings: stale.into_iter().chain(muted).collect(),
             data,
         })
     }

@@ -9,7 +9,7 @@ mod reruns;
 pub mod tail;
 pub mod trace_sample;
 
-pub use node::{Queries, QueryNode, SPENT, on_own_thread, time_spent};
+pub use node::{Muted, Queries, QueryNode, SPENT, on_own_thread, time_spent};
 
 /// The routes so far, of which the next ones query.
 pub type DescribedRouter = stratum_http::openapi::DescribedRouter<QueryNode>;

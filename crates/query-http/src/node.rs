@@ -10,10 +10,18 @@ use std::{
 };
 
 use http::StatusCode;
-use stratum_http::{Node, access::Principal, failure::Failure, lacks_role};
+use schemars::JsonSchema;
+use serde::Serialize;
+use stratum_http::{
+    Node,
+    access::{Principal, Services},
+    failure::Failure,
+    lacks_role,
+};
 use stratum_memory::Meter;
 use stratum_model::Tenant;
 use stratum_query::{Engine, FairPool, NodeEngine, QueryError, TIMEOUT_DEFAULT};
+use stratum_search::format_time;
 use tokio::{runtime::Handle, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
@@ -72,6 +80,7 @@ pub struct Queries<E = Engine> {
     pub engine: E,
     /// Of the principal for whom this copy was made.
     pub tenant: Tenant,
+    services: Services,
     pub replies: ReplyBudget,
     pub large_streams: Arc<FairPool>,
     bodies: Arc<FairPool>,
@@ -79,6 +88,29 @@ pub struct Queries<E = Engine> {
     /// Jaeger's dependencies may be estimated, unless a request says otherwise.
     pub samples_dependencies: bool,
     runtime: Handle,
+}
+
+/// Logs of this service, at or below this level, were rejected in these times.
+#[derive(Serialize, JsonSchema)]
+pub struct Muted {
+    pub service: String,
+    level: Option<String>,
+    pub from: String,
+    pub until: String,
+}
+
+impl Queries {
+    /// The mutes that may have thinned the answers so far, of the services that the principal may see.
+    pub fn muted(&self) -> Vec<Muted> {
+        let met = self.engine.mutes_met().into_iter();
+        let shown = met.filter(|it| self.services.contains(&it.service));
+        Vec::from_iter(shown.map(|mute| Muted {
+            service: mute.service,
+            level: mute.level.as_deref().map(str::to_lowercase),
+            from: format_time(mute.times.min),
+            until: format_time(mute.times.max + 1),
+        }))
+    }
 }
 
 impl Queries<NodeEngine> {
@@ -89,6 +121,7 @@ impl Queries<NodeEngine> {
             reruns: Reruns::new(engine.clone()).into(),
             engine,
             tenant: Tenant::default(),
+            services: Services::default(),
             replies: ReplyBudget::new(reply_bytes),
             large_streams: FairPool::new(LARGE_STREAMS_MAX),
             bodies: FairPool::new(BODY_BYTES_MIN.max(reply_bytes / 2)),
@@ -111,6 +144,7 @@ impl Queries<NodeEngine> {
             engine: (own.engine.for_request(principal.person.clone(), row_filter))
                 .in_background(principal.is_background),
             tenant: principal.tenant.clone(),
+            services: principal.services.clone(),
             replies: own.replies,
             large_streams: own.large_streams,
             bodies: own.bodies,

@@ -9,7 +9,7 @@ use chrono::{DateTime, Utc};
 use datafusion::execution::{memory_pool::GreedyMemoryPool, runtime_env::RuntimeEnvBuilder};
 use futures::{future::BoxFuture, stream::BoxStream};
 use itertools::Itertools;
-use stratum_catalog::Catalog;
+use stratum_catalog::{Catalog, Mute};
 use stratum_cluster::{QueryPeers, RemoteTasks};
 use stratum_memory::Meter;
 use stratum_model::{Nanos, Signal, SnapshotNumber, SpanKind, Tenant, TimeRange, TraceId};
@@ -29,6 +29,7 @@ pub use self::config::{Budgets, Config, LARGE_QUERY_CPU, SCAN_ALLOWANCE, STANDIN
 use crate::{
     admission::Admission,
     interest::Interest,
+    mutes::MutesMet,
     newest, prefetch,
     present::{self, Reliance},
     progress::Watch,
@@ -128,6 +129,7 @@ pub struct Asker {
     /// no leader, and would otherwise pass for fresh.
     stale_snapshot: Option<Arc<OnceLock<SnapshotNumber>>>,
     reliance_on_now: Option<Arc<OnceLock<Reliance>>>,
+    mutes: Arc<MutesMet>,
     log: Option<Arc<RequestLog>>,
 }
 
@@ -313,6 +315,7 @@ impl NodeEngine {
             regexes: Some(Arc::default()),
             stale_snapshot: Some(Arc::default()),
             reliance_on_now: Some(Arc::default()),
+            mutes: Arc::default(),
             log: Some(RequestLog::begin()),
         };
         Engine(self.0.clone(), asker)
@@ -326,6 +329,11 @@ impl Engine {
             self.1.class = Class::Background;
         }
         self
+    }
+
+    /// Those that may have rejected logs which the request's queries so far would have found, whoever may see them.
+    pub fn mutes_met(&self) -> Vec<Mute> {
+        self.1.mutes.all()
     }
 }
 
@@ -395,6 +403,7 @@ impl<A: Clone + Send + Sync + 'static> Engine<A> {
             query: query.clone(),
             scans: Scans::Run,
             row_filter: None,
+            mutes: Arc::default(),
         };
         Ok((query, Arc::new(session)))
     }

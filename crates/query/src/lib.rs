@@ -7,6 +7,7 @@
 mod admission;
 mod engine;
 mod interest;
+mod mutes;
 mod newest;
 mod prefetch;
 mod present;

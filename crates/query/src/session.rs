@@ -22,6 +22,7 @@ use stratum_scan::{
 use stratum_sql::Host;
 
 use crate::{
+    mutes::MutesMet,
     progress::RecordedQuery,
     standing::Standing,
     visible::{self, Piecewise},
@@ -51,6 +52,7 @@ pub(crate) struct Session {
     pub scans: Scans,
     /// The only rows that whoever asks may see.
     pub row_filter: Option<Arc<Predicate>>,
+    pub mutes: Arc<MutesMet>,
 }
 
 /// What becomes of a request.
@@ -81,6 +83,7 @@ impl Session {
             query: self.query.clone(),
             scans: Scans::Run,
             row_filter: self.row_filter.clone(),
+            mutes: self.mutes.clone(),
         })
     }
 
@@ -111,6 +114,7 @@ impl Session {
         pieces: impl FnOnce(Scanner) -> BoxStream<'static, Result<ScanRequest>>,
         pick: Option<Pick>,
     ) -> Result<Table> {
+        self.mutes.note(&whole);
         let unwatched = || self.scanner().0;
         let partial_results = match &self.scans {
             Scans::Run | Scans::Standing(_) => {
@@ -184,8 +188,9 @@ impl Session {
         )
     }
 
-    /// The request for the rows that may be seen.
+    /// The request for the rows that may be seen. The mutes that it meets are noted.
     fn filtered(&self, mut request: ScanRequest) -> ScanRequest {
+        self.mutes.note(&request);
         request.joined_to = (request.joined_to).map(|other| self.filtered(*other).into());
         if let Some(row_filter) = self.row_filter.as_deref() {
             request.predicate = Predicate::all([request.predicate, row_filter.clone()]);
@@ -279,7 +284,10 @@ impl Host for Session {
                     visible::partial_results(query, self.filtered(request.clone()), counters);
                 recorded.keep(request, results)
             }
-            Scans::Replay(recorded) => recorded.replay(&request),
+            Scans::Replay(recorded) => {
+                self.mutes.note(&request);
+                recorded.replay(&request)
+            }
         }
     }
 
@@ -304,6 +312,8 @@ impl Host for Session {
     }
 
     fn time_cuts(&self, request: &ScanRequest) -> TimeCuts {
+        // Other nodes may scan all its slices.
+        self.mutes.note(request);
         let Execution {
             snapshot, tenant, ..
         } = &*self.query;

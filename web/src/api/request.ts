@@ -45,7 +45,7 @@ export interface Answer {
   ends_early?: boolean;
   /** Of a search: it names times before its range. */
   starts_late?: boolean;
-  /** Of a search: the mutes that may have rejected logs which it would have found. */
+  /** Of a search or SQL: the mutes that may have rejected logs which it would have found. */
   muted?: { service: string }[];
   /** Of a search with `in_trace:` or `under:`: the times of the spans that they looked at. */
   related?: { from: string; to: string | null };

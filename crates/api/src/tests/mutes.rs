@@ -66,6 +66,35 @@ async fn a_mute_rejects_only_its_logs_is_shown_and_lets_their_retry_in_once_it_i
             "{search} {answer}"
         );
     }
+    for (sql, is_thinned) in [
+        ("count(*) FROM logs", true),
+        ("body FROM logs WHERE service = 'cart' LIMIT 1", true),
+        ("1 FROM spans JOIN logs USING (trace_id)", true),
+        ("* FROM logs WHERE service = 'shop'", false),
+        ("* FROM logs WHERE level = 'ERROR'", false),
+        (&format!("* FROM logs WHERE time < '{earlier}'"), false),
+        ("count(*) FROM spans", false),
+    ] {
+        let request = json!({ "sql": format!("SELECT {sql}") });
+        let (status, answer) = call(&node, "POST /api/v1/sql", request).await;
+        let is_shown = answer["muted"][0]["service"] == "cart";
+        assert_eq!((status, is_shown), (200, is_thinned), "{sql} {answer}");
+    }
+    for (route, is_thinned) in [
+        ("query_range?query={service_name=%22cart%22}", true),
+        (
+            "query?query=count_over_time({service_name=%22cart%22}[1h])",
+            true,
+        ),
+        ("labels", true),
+        ("query_range?query={service_name=%22shop%22}", false),
+    ] {
+        let reply = send(&node, &format!("GET /loki/api/v1/{route}"), &[], "").await;
+        let (status, answer) = (reply.status, reply.json());
+        let warning = answer["warnings"][0].as_str();
+        let is_shown = warning.is_some_and(|it| it.starts_with("cart was muted from"));
+        assert_eq!((status, is_shown), (200, is_thinned), "{route} {answer}");
+    }
 }
 
 #[tokio::test]

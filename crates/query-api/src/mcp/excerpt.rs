@@ -16,7 +16,7 @@ pub(super) const LIST_BYTES_MAX: usize = 20_000;
 /// The top of a stack trace fits.
 pub(super) const TEXT_BYTES_MAX: usize = 1000;
 /// Of a route's answer, what a reader needs beside its list. The rest is for drawing and paging.
-const KEPT: [&str; 17] = [
+const KEPT: [&str; 18] = [
     "columns",
     "units",
     "skipped",
@@ -27,6 +27,7 @@ const KEPT: [&str; 17] = [
     "start",
     "step_ms",
     "stale",
+    "muted",
     "partial",
     "sampled",
     "only_commonest",

@@ -26,7 +26,7 @@ use stratum_model::{Expiry, Nanos, Signal, SnapshotNumber, TimeRange};
 use stratum_plan::{Fixed, Output, Predicate, ScanRequest};
 use stratum_query::{Answer, Pick, QueryError, QueryOptions, Stats, Table, Watch};
 pub use stratum_query_http::on_own_thread;
-use stratum_query_http::{Queries, reply_budget::JsonReply};
+use stratum_query_http::{Muted, Queries, reply_budget::JsonReply};
 use stratum_search::{Mistake, PossibleList, Search, Steps, TIME_STEPS_MAX, format_time};
 use tokio::time::Instant;
 
@@ -62,7 +62,7 @@ pub struct SearchReply<T> {
     starts_late: Option<bool>,
     /// Only if a mute may have rejected logs that it would have found.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    muted: Vec<super::muted::Muted>,
+    muted: Vec<Muted>,
     /// Only if the query has `in_trace:` or `under:`. They saw no span that starts outside these times.
     #[serde(skip_serializing_if = "Option::is_none")]
     related: Option<Related>,
@@ -131,7 +131,6 @@ pub struct SearchContext {
     pub is_rounded: bool,
     ends_early: bool,
     starts_late: bool,
-    pub(super) muted: Vec<super::muted::Muted>,
     /// Set by the first scan, if not before.
     pub snapshot: Option<SnapshotNumber>,
     /// Leaves out the rows that were stored by this version.
@@ -184,7 +183,6 @@ impl SearchContext {
             is_rounded: start.is_rounded,
             ends_early: start.ends_early,
             starts_late: start.starts_late,
-            muted: Vec::new(),
             snapshot: start.snapshot,
             arrived_after: None,
             is_preliminary: false,
@@ -501,7 +499,7 @@ impl SearchContext {
             to: self.times.max.checked_add(1).map(format_time),
             ends_early: self.ends_early.then_some(true),
             starts_late: self.starts_late.then_some(true),
-            muted: self.muted.clone(),
+            muted: self.queries.muted(),
             related: self.search.has_relations().then(|| Related {
                 from: format_time(self.reach.min.max(0)),
                 to: self.reach.max.checked_add(1).map(format_time),

@@ -6,7 +6,6 @@ mod counts;
 mod for_rules;
 mod hints;
 mod history;
-mod muted;
 mod patterns;
 pub mod range;
 mod relations;

@@ -90,7 +90,6 @@ pub async fn run_with<
     let timeout = node.timeout_beside(request.particulars.wait(), request.timeout_ms)?;
     let wait_until = Instant::now() + request.particulars.wait().saturating_sub(time_spent());
     let deadline = Instant::now() + timeout;
-    let services = principal.services.clone();
     let answer = node.query_within(
         principal,
         timeout,
@@ -102,8 +101,6 @@ pub async fn run_with<
                 .range(&search, &queries.engine, &catalog, &queries.tenant)
                 .await?;
             let times = request.rounded(asked, now, &search, &queries.engine, &queries.tenant);
-            let rules = catalog.last_write_rules(&queries.tenant);
-            let muted = super::muted::thinning(&rules.mutes, &search, times, &services);
             let start = Start {
                 ends_early: times.max < asked.max.min(now.time - 1),
                 starts_late: request.from.is_some()
@@ -121,7 +118,6 @@ pub async fn run_with<
                 stale,
             };
             let mut context = SearchContext::new(catalog, queries, start);
-            context.muted = muted;
             let route = request.particulars;
             if !route.carries_on() {
                 if let Some(line) = line {

@@ -19,7 +19,7 @@ use stratum_http::{
 use stratum_model::SnapshotNumber;
 use stratum_query::{Answer, QueryOptions, ROLES_KEY, Stats, Table, Watch};
 use stratum_query_http::{
-    DescribedRouter, QueryNode,
+    DescribedRouter, Muted, QueryNode,
     progressive::{QueryBody, start_again},
     reply_budget::JsonReply,
 };
@@ -62,6 +62,9 @@ struct SqlReply<'t> {
     progress: Option<f64>,
     /// The node could not confirm that its snapshot is the newest.
     stale: bool,
+    /// Only if a mute may have rejected logs that it would have read.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    muted: Vec<Muted>,
     stats: Costs,
 }
 
@@ -149,13 +152,13 @@ pub async fn answer(
                 .engine
                 .sql_with(&queries.tenant, &request.sql, options)
                 .await?;
-            queries.replies.write(&reply(&answer))
+            queries.replies.write(&reply(&answer, queries.muted()))
         },
     )
     .await
 }
 
-fn reply(answer: &Answer<Table>) -> SqlReply<'_> {
+fn reply(answer: &Answer<Table>, muted: Vec<Muted>) -> SqlReply<'_> {
     let fields = answer.value.schema.fields();
     SqlReply {
         columns: fields.iter().map(|field| field.name().as_str()).collect(),
@@ -175,6 +178,7 @@ fn reply(answer: &Answer<Table>) -> SqlReply<'_> {
         partial: answer.partial,
         progress: answer.progress,
         stale: answer.stale,
+        muted,
         stats: Costs::from(&answer.stats),
     }
 }

@@ -110,6 +110,7 @@ impl Engine {
         tentative_work: Option<W>,
         work: W,
     ) -> Result<Answer<T>> {
+        self.1.mutes.begin(&self.0.catalog, tenant);
         if let Some(Watch::Preview(progress)) = &terms.options.watch {
             return preview(progress, &terms.text, &self.1, work).await;
         }
@@ -324,6 +325,7 @@ impl Admitted<'_> {
             query: query.clone(),
             scans,
             row_filter: asker.row_filter.clone(),
+            mutes: asker.mutes.clone(),
         });
         let show = async {
             confirmed.await;
@@ -388,6 +390,7 @@ async fn preview<T, F: Future<Output = Result<T>>>(
         query: query.clone(),
         scans: Scans::Replay(recorded),
         row_filter: asker.row_filter.clone(),
+        mutes: asker.mutes.clone(),
     };
     Ok(Answer {
         value: work(session.into()).await?,
