@@ -84,3 +84,19 @@ A mute is another of a tenant's write rules, and reaches nodes the same way. It 
 Which mutes an answer shows was first worked out from a search's text. It is now told from the `ScanRequest`s that a request starts, so SQL and LogQL need nothing of their own. Flight's messages have a field for metadata, but JDBC's and ADBC's users would not see it.
 
 A mute is judged before any id is asked about. So the retry of a stored log without a time is counted as rejected while the mute lasts. To acknowledge it would take an id and a look-up for each log of the very flood that is being shed.
+
+## The heaviest senders, and a tenant's limit
+
+Under a tenant's limit, one service's flood had a quiet one refused on 56 of 72 tries, and nothing named the culprit. The limit was tested before a request was read, so it knew no service.
+
+Each ingester now counts bytes by service over a minute, and its heartbeats carry each tenant's ten heaviest. A tenant at its limit has its requests decoded, and those that mostly hold its heaviest service are refused free of charge. The others run up a second debt at the same rate, as well as the first. So they alone can be refused only by their own traffic, and the total still keeps to the limit.
+
+| option | |
+|---|---|
+| One debt, with a higher ceiling for the others | One large request is admitted on credit, and takes the debt past any ceiling |
+| Charge the refused requests, or a part of each | A flood that retries at once then uses up the others' allowance |
+| The rates that shedding keeps | They cover two seconds. Between two large requests of the flood, a quiet service would be the heaviest |
+| Count what is offered, not what is admitted | Of two floods, the refused one would stay the heaviest by its retries, and starve for good |
+| Judge by the first record, as shedding does | It is cheaper, but a gateway's batch may begin with any service |
+
+These were reasoned, not run. The price is decoding what is then refused, so that comes out of shedding's budget for wasted work. A muted log counts for its service, since its bytes count against the limit.

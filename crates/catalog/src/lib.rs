@@ -63,6 +63,7 @@ mod rebuild;
 mod recover;
 mod registrar;
 mod running_time;
+mod senders;
 mod settings;
 #[cfg(test)]
 mod simulation;
@@ -88,9 +89,10 @@ pub use rebuild::{Lineages, RecoveryWarning, Upload};
 pub use recover::{
     DataFiles, Equality, InDoubt, LostTry, Opened, Progress, Recovery, Tombstones, recover,
 };
+pub use senders::Sent;
 pub use settings::Settings;
 pub use state::{
     Fingerprint, Level, Mute, Partition, Revision, RuleChange, Snapshot, TenantRules, Totals,
 };
-pub use strain::{CompactionDebt, CompactorLoad, LIVE_AGE_MAX, ServiceNote, Trouble};
+pub use strain::{CompactionDebt, CompactorLoad, LIVE_AGE_MAX, ServiceNote, StrainReport, Trouble};
 pub use stratum_dedup::{Ids, StoredRowIds};

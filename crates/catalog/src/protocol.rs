@@ -14,6 +14,7 @@ use stratum_wire::{message, oneof};
 use crate::{
     error::{CatalogError, Result},
     registrar::{Assignment, Feed, Grant, Inquiry, Poll, times_of_unlogged},
+    senders::Sent,
     state::{Cursor, Level, Page, Revision, RuleChange, RuleHistory, Totals, WriteRules},
     strain::{CompactionDebt, ServiceNote, StrainReport},
 };
@@ -157,6 +158,7 @@ pub enum Reply {
         claimed: usize,
         damaged_files: usize,
         services: Vec<ServiceNote>,
+        senders: Vec<Sent>,
     },
     Done(bool),
     Claimed(Vec<ObjectName>),
@@ -194,7 +196,7 @@ pub enum Reply {
 oneof!(Reply {
     1 Outcome(outcome, epoch),
     2 Heartbeat(heartbeat, page),
-    3 Status { 1 heartbeat, 2 leader, 3 nodes, 4 backlog, 5 claimed, 6 damaged_files, 190 services },
+    3 Status { 1 heartbeat, 2 leader, 3 nodes, 4 backlog, 5 claimed, 6 damaged_files, 190 services, 191 senders },
     4 Done(is_done),
     5 Claimed(objects),
     6 Overloaded,

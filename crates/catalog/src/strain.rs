@@ -10,6 +10,8 @@ use stratum_model::{MINUTE, Nanos, Tenant};
 use stratum_wire::{message, oneof};
 use tokio::time::Instant;
 
+use crate::senders::{Senders, Sent};
+
 /// Records up to this old are *live*, and go before *late* ones. It is twice as long as a Collector
 /// retries, so that being refused does not make a sender's records late.
 pub const LIVE_AGE_MAX: Nanos = 10 * MINUTE;
@@ -45,7 +47,7 @@ message!(CompactorLoad { 1 waiting_rows, 2 live_rows, 3 rows_per_second, 4 is_bu
 /// Why the status names a service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Trouble {
-    /// It sends more than its share of what an overloaded cluster can take.
+    /// It sends more than its share of what an overloaded cluster, or its tenant's limit, can take.
     Refused,
     /// A retry would double its logs.
     NoIdentity,
@@ -70,13 +72,15 @@ impl ServiceNote {
 pub struct StrainReport {
     pub compactor: Option<CompactorLoad>,
     pub services: Vec<ServiceNote>,
+    pub senders: Vec<Sent>,
 }
-message!(StrainReport { 1 compactor, 2 services });
+message!(StrainReport { 1 compactor, 2 services, 3 senders });
 
 /// What this node has to report.
 #[derive(Default)]
 pub struct Strain {
     pub compactor: Option<CompactorLoad>,
+    pub(crate) senders: Senders,
     /// Each with when it was last true.
     notes: BTreeMap<ServiceNote, Instant>,
 }
@@ -92,9 +96,13 @@ impl Strain {
     /// `None` if there is nothing to tell.
     pub fn report(&mut self, now: Instant) -> Option<StrainReport> {
         self.notes.retain(|_, at| now < *at + NOTE_LIFETIME);
-        (self.compactor.is_some() || !self.notes.is_empty()).then(|| StrainReport {
-            compactor: self.compactor,
-            services: self.notes.keys().cloned().collect(),
+        let senders = self.senders.heaviest(now);
+        (self.compactor.is_some() || !self.notes.is_empty() || !senders.is_empty()).then(|| {
+            StrainReport {
+                compactor: self.compactor,
+                services: self.notes.keys().cloned().collect(),
+                senders,
+            }
         })
     }
 }

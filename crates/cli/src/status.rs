@@ -67,6 +67,19 @@ pub async fn run(args: Args) -> Result<()> {
     if let seconds @ 1.. = number("compaction_debt_seconds") {
         writeln!(out, "Compactors are {seconds} s behind\n")?;
     }
+    let heaviest = status["heaviest_services"].as_array().into_iter().flatten();
+    let heaviest = heaviest.take(5).filter_map(|it| {
+        let (service, bytes) = (it["service"].as_str()?, it["bytes"].as_u64()?);
+        Some(format!(
+            "{} {}",
+            output::inert(service),
+            output::size(bytes)
+        ))
+    });
+    let heaviest = Vec::from_iter(heaviest).join(", ");
+    if !heaviest.is_empty() {
+        writeln!(out, "Sent most in the last minute: {heaviest}\n")?;
+    }
     for (field, title) in [
         (
             "refused_services",

@@ -144,13 +144,13 @@ impl Node {
         Ok(&self.parts()?.catalog)
     }
 
-    /// Has the status name a tenant whose write was refused for its limit.
-    pub fn note_throttled(&self, tenant: &Tenant) {
+    /// Has the status name a tenant whose write was refused for its limit, or a `service` of it.
+    pub fn note_throttled(&self, tenant: &Tenant, service: Option<&str>) {
         if let Ok(catalog) = self.catalog() {
             catalog.note_service(ServiceNote {
                 trouble: Trouble::Refused,
                 tenant: tenant.clone(),
-                service: ServiceNote::WHOLE_TENANT.into(),
+                service: service.unwrap_or(ServiceNote::WHOLE_TENANT).into(),
             });
         }
     }

@@ -14,6 +14,7 @@ use crate::{
     Reservation, WriteError,
     cpu_limit::CpuLimit,
     masking::{Mask, Record, Unmasked, mask_message, seal_uid},
+    shares::Shares,
     shedding::Sender,
     urgency::{Pace, Urgency},
 };
@@ -54,6 +55,8 @@ pub struct Intake {
     pub(crate) cpu_limit: CpuLimit,
     /// `None` if it is not to be refused for who sent it.
     pub(crate) sender: Option<Sender>,
+    /// Of the records that are stored or muted.
+    shares: Shares,
     is_allowed: Option<ServiceTest>,
     /// What that says of the current resource.
     is_resource_allowed: Option<bool>,
@@ -134,6 +137,7 @@ impl Intake {
             first_origin_bytes: 0,
             cpu_limit: CpuLimit::for_decoding(),
             sender: None,
+            shares: Shares::default(),
             is_allowed: None,
             is_resource_allowed: None,
             service: OnceCell::new(),
@@ -357,6 +361,7 @@ impl Intake {
         if !mutes.any(|it| it.service == *self.service.get_or_init(|| self.service_of(origin))) {
             return Ok(());
         }
+        (self.shares).count(self.service.get().expect("a mute has named it"));
         self.reject(Rejection::Muted);
         Err(Rejection::Muted)
     }
@@ -381,6 +386,17 @@ impl Intake {
             Some(mask) => mask.service_of(origin),
             None => RowsBuilder::service_of(origin),
         }
+    }
+
+    /// Each service's share of a request of so many `bytes`, once it is decoded.
+    pub fn take_shares(&mut self, bytes: usize) -> Vec<(String, u64)> {
+        std::mem::take(&mut self.shares).divide(bytes)
+    }
+
+    /// For a request of so many `bytes` that is refused once it is decoded. Such work has a budget, beyond which the
+    /// tenant's requests are refused unread.
+    pub fn count_as_wasted(&self, bytes: usize) {
+        self.sender.iter().for_each(|it| it.count_as_wasted(bytes));
     }
 
     /// Whether any record so far is not rejected.
@@ -555,6 +571,7 @@ impl Intake {
             }
         }
         self.sender.iter_mut().for_each(Sender::count_record);
+        self.shares.count(self.builder.service());
         self.charge()?;
         // Columns are full at a power of two. A part that ended just after it would be half empty.
         let bytes_max = PART_BYTES >> u8::from(self.builder.len().is_power_of_two());

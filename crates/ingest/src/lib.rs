@@ -31,6 +31,7 @@ mod pressure;
 mod purged_ids;
 mod retry_check;
 mod row_finder;
+mod shares;
 mod shedding;
 mod slow_retry_checks;
 mod stalls;

@@ -281,6 +281,15 @@ impl Sender {
         }
     }
 
+    /// For a request that was decoded to its end, and then refused.
+    pub fn count_as_wasted(&self, request_bytes: usize) {
+        let mut recent = self.shedder.recent.lock();
+        recent.advance();
+        self.connection.store(false, Relaxed);
+        let reading = Duration::from_secs_f64(request_bytes as f64 / READ_BYTES_PER_SECOND);
+        *recent.periods[1].wasted.entry(self.tenant).or_default() += reading + self.began.elapsed();
+    }
+
     fn is_over_its_share(&self, key: Key, request_bytes: usize) -> bool {
         let mut recent = self.shedder.recent.lock();
         if !self.is_late {

@@ -8,13 +8,13 @@ use futures::{Stream, StreamExt, TryStreamExt, future::OptionFuture};
 use http::{HeaderMap, StatusCode, request::Parts};
 use stratum_http::{
     Node,
-    access::{Principal, Quota, guard::DoubtOfLimit},
+    access::{Principal, WriteCharge, guard::DoubtOfLimit},
     body::EXPORT_TIME_MAX,
     failure::Failure,
     outcome,
 };
 use stratum_ingest::{Ack, Envelope, Intake, Reservation, WriteError};
-use stratum_model::Signal;
+use stratum_model::{Signal, Tenant};
 use stratum_net::{bytes_received, discard, is_quiet};
 use tokio::{select, sync::oneshot, time::sleep};
 
@@ -25,6 +25,7 @@ use super::{
 
 /// An empty 200 could come from a proxy or a Collector too. This tells our ack apart.
 pub const ACK: [(&str, &str); 1] = [("stratum-ack", "durable")];
+const AT_LIMIT: WriteError = WriteError::Overloaded("this tenant is at its limit");
 /// Compression makes random bytes a little longer, and gRPC adds a prefix.
 const BODY_BYTES_MAX: usize = REQUEST_BYTES_MAX + (1 << 20);
 /// A body that takes longer to arrive holds only its bytes, and not the guess at what it will need.
@@ -131,39 +132,43 @@ async fn write<R: Send + 'static>(
     body: Body,
 ) -> Result<(Ack, R), Failure> {
     let envelope = Envelope {
-        tenant,
+        tenant: tenant.clone(),
         signal,
         idempotency_key: idempotency_key(headers),
     };
     let claimed_bytes = body.size_hint().lower();
     let mut body = body.into_data_stream();
     let deadline = tokio::time::Instant::now() + EXPORT_TIME_MAX;
+    let refuse_for_limit = |tenant| {
+        node.note_throttled(tenant, None);
+        quota.refuse_write()
+    };
     let received = async {
         let ((packing, decoder), ingester) = (input?, node.ingester()?);
         if claimed_bytes > BODY_BYTES_MAX as u64 {
             return Err(over_the_limit().into());
         }
-        if let Err(refusal) = quota.admit_write(Instant::now()) {
-            node.note_throttled(&envelope.tenant);
-            return Err(refusal);
-        }
-        let mut memory = ingester.admit_body(
-            &envelope.tenant,
-            claimed_bytes as usize,
-            is_quiet(extensions),
-        )?;
+        let mut charge =
+            (quota.admit_write(Instant::now())).ok_or_else(|| refuse_for_limit(&tenant))?;
+        let mut memory =
+            match ingester.admit_body(&tenant, claimed_bytes as usize, is_quiet(extensions)) {
+                Err(WriteError::Overloaded(_)) if charge.is_at_limit() => {
+                    return Err(refuse_for_limit(&tenant));
+                }
+                memory => memory?,
+            };
         let (growth, progress) = (packing.growth(), Progress::new(node.slow_export_bytes()));
         let chunks = (&mut body).inspect_ok(|chunk| progress.add(chunk.len()));
         let bytes = select! {
             biased;
-            bytes = read(chunks, claimed_bytes, growth, &quota, &mut memory) => bytes?,
+            bytes = read(chunks, claimed_bytes, growth, &mut charge, &mut memory) => bytes?,
             () = progress.until_too_slow(|| bytes_received(extensions)) => {
                 return Err(WriteError::unavailable("the body did not arrive in time").into());
             }
         };
-        Ok::<_, Failure>((packing, decoder, ingester, memory, bytes))
+        Ok::<_, Failure>((packing, decoder, ingester, memory, bytes, charge))
     };
-    let (packing, decoder, ingester, memory, bytes) = match received.await {
+    let (packing, decoder, ingester, memory, bytes, mut charge) = match received.await {
         Ok(received) => received,
         Err(failure) => {
             discard(extensions, body, deadline).await;
@@ -174,12 +179,15 @@ async fn write<R: Send + 'static>(
     // Syslog has none, and nobody whom a refusal could tell.
     let doubt = extensions.get::<DoubtOfLimit>().cloned();
     let may_refuse = doubt.is_some();
+    let (own_node, own_tenant) = (node.clone(), tenant.clone());
     let decode = move |intake: &mut Intake| {
         if services.is_limited() {
             intake.allow_only(move |service| services.contains(service));
         }
-        let request = unpack(packing, bytes, &quota, intake)?;
+        let request = unpack(packing, bytes, &mut charge, intake)?;
+        let request_bytes = request.len();
         sender.send(decoder(request, intake)?).ok();
+        account_for(&own_node, &own_tenant, charge, request_bytes, intake)?;
         if may_refuse {
             intake.require_an_allowed_record()?;
         }
@@ -189,18 +197,49 @@ async fn write<R: Send + 'static>(
         let doubt = OptionFuture::from(doubt.map(|it| it.0)).await.flatten();
         doubt.map_or(Ok(()), |it| Err(WriteError::unavailable(it.message)))
     };
-    let ack = (ingester.write_if_limit_holds(memory, envelope, decode, limit_holds)).await?;
+    let ack = match (ingester.write_if_limit_holds(memory, envelope, decode, limit_holds)).await {
+        Err(error) if error == AT_LIMIT => return Err(refuse_for_limit(&tenant)),
+        ack => ack?,
+    };
     if ack.rejections().total() > 0 {
         outcome::log_rejections(extensions, ack.rejections());
     }
     Ok((ack, report.await.expect("what is acknowledged was decoded")))
 }
 
+/// Counts a decoded request for its services, unless its tenant's limit refuses it for them.
+fn account_for(
+    node: &Node,
+    tenant: &Tenant,
+    mut charge: WriteCharge,
+    bytes: usize,
+    intake: &mut Intake,
+) -> Result<(), WriteError> {
+    let catalog = node
+        .catalog()
+        .map_err(|it| WriteError::unavailable(it.message))?;
+    let shares = intake.take_shares(bytes);
+    let main = shares
+        .iter()
+        .find(|it| 2 * it.1 > bytes as u64)
+        .map(|it| &*it.0);
+    let is_of_heaviest = charge.is_at_limit()
+        && main.is_some()
+        && main == catalog.heaviest_service(tenant).as_deref();
+    if !charge.settle(is_of_heaviest, Instant::now()) {
+        intake.count_as_wasted(bytes);
+        node.note_throttled(tenant, main);
+        return Err(AT_LIMIT);
+    }
+    catalog.count_sent(tenant, shares);
+    Ok(())
+}
+
 async fn read(
     mut body: impl Stream<Item = Result<Bytes, axum::Error>> + Unpin,
     claimed_bytes: u64,
     mut growth: usize,
-    quota: &Quota,
+    charge: &mut WriteCharge,
     memory: &mut Reservation,
 ) -> Result<Bytes, WriteError> {
     let mut bytes = Vec::new();
@@ -233,7 +272,7 @@ async fn read(
             return Err(over_the_limit());
         }
         memory.note_body_length(length)?;
-        quota.charge_write(chunk.len(), Instant::now());
+        charge.add(chunk.len(), Instant::now());
         memory.expect(length * growth);
         memory.resize(length).await?;
         // Room is set aside only as far as it is charged: one byte written makes a whole huge page
@@ -248,7 +287,7 @@ async fn read(
 fn unpack(
     packing: Packing,
     body: Bytes,
-    quota: &Quota,
+    charge: &mut WriteCharge,
     intake: &mut Intake,
 ) -> Result<Bytes, WriteError> {
     let body_bytes = body.len();
@@ -264,7 +303,7 @@ fn unpack(
         Err(WriteError::Overloaded(_)) => 0,
         Err(_) => held_bytes,
     };
-    quota.charge_write(plain_bytes.saturating_sub(body_bytes), Instant::now());
+    charge.add(plain_bytes.saturating_sub(body_bytes), Instant::now());
     let request = request?;
     intake.hold_buffers(request.len())?;
     Ok(request)

@@ -21,6 +21,7 @@ use stratum_http::{
     failure::Failure,
     openapi::Operation,
 };
+use stratum_model::Tenant;
 
 use crate::{AppState, state::DescribedRouter};
 
@@ -42,10 +43,27 @@ async fn ready(State(node): State<AppState>) -> Result<&'static str, Failure> {
 }
 
 async fn metrics(State(node): State<AppState>) -> impl IntoResponse {
-    (
-        [(CONTENT_TYPE, "text/plain; version=0.0.4")],
-        node.metrics(),
-    )
+    let strain = node.catalog().map(|it| it.own_strain()).unwrap_or_default();
+    let sent = (strain.senders.iter()).map(|it| (&it.tenant, &it.service, it.bytes));
+    let refused = (strain.services.iter())
+        .filter(|it| it.trouble == Trouble::Refused && it.service != ServiceNote::WHOLE_TENANT)
+        .map(|it| (&it.tenant, &it.service, 1));
+    let all = node.metrics()
+        + &gauges("stratum_heaviest_service_bytes", sent)
+        + &gauges("stratum_refused_service", refused);
+    ([(CONTENT_TYPE, "text/plain; version=0.0.4")], all)
+}
+
+/// The registry would keep the series of every service that has ever been named.
+fn gauges<'a>(name: &str, series: impl Iterator<Item = (&'a Tenant, &'a String, u64)>) -> String {
+    let lines = String::from_iter(series.map(|(tenant, service, value)| {
+        let service = (service.replace('\\', r"\\").replace('"', "\\\"")).replace('\n', r"\n");
+        format!("{name}{{tenant=\"{tenant}\",service=\"{service}\"}} {value}\n")
+    }));
+    match lines.is_empty() {
+        true => lines,
+        false => format!("# TYPE {name} gauge\n{lines}\n"),
+    }
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -65,7 +83,9 @@ pub struct Status {
     /// For how long compactors would be busy with the rows that wait for their first merge or their
     /// summary. From a few seconds on, late records and the heaviest services are refused.
     compaction_debt_seconds: u64,
-    /// Of the key's tenant: services that were refused within the last minute for sending more than their share.
+    /// Of the key's tenant: the ten services that sent most in the last minute, the heaviest first.
+    heaviest_services: Vec<Sent>,
+    /// Likewise, those that were refused within the last minute for sending more than their share.
     refused_services: Vec<String>,
     /// Likewise, those that sent a request which a retry would double.
     services_without_identity: Vec<String>,
@@ -93,6 +113,13 @@ struct Holdings {
     files: u64,
     bytes: u64,
     rows: u64,
+}
+
+#[derive(Serialize, JsonSchema)]
+struct Sent {
+    service: String,
+    /// Its share of the requests that were admitted, after decompression. Muted logs count too.
+    bytes: u64,
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -134,6 +161,12 @@ async fn status(
             .filter(|it| principal.services.contains(&it.service));
         notes.map(|it| it.service.clone()).collect()
     };
+    let heaviest = (status.senders.into_iter())
+        .filter(|it| it.tenant == principal.tenant && principal.services.contains(&it.service))
+        .map(|it| Sent {
+            service: it.service,
+            bytes: it.bytes,
+        });
     // One without roles is a visitor, such as `stratum verify`.
     let members = status
         .nodes
@@ -149,6 +182,7 @@ async fn status(
         },
         compaction_backlog: status.backlog,
         compaction_debt_seconds: catalog.compaction_debt().total.as_secs(),
+        heaviest_services: heaviest.collect(),
         refused_services: services_with(Trouble::Refused),
         services_without_identity: services_with(Trouble::NoIdentity),
         throttled_tenants: throttled.map(ToString::to_string).collect(),

@@ -12,8 +12,9 @@ use crate::{
     leader::NODE_SILENCE_MAX,
     node::Link,
     protocol::{NodeInfo, Reply, Request, least_merge_memory},
+    senders::Sent,
     state::Totals,
-    strain::{CompactionDebt, CompactorLoad, ServiceNote},
+    strain::{CompactionDebt, CompactorLoad, ServiceNote, StrainReport},
 };
 
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -34,6 +35,8 @@ pub struct Status {
     pub damaged_files: usize,
     /// Of all tenants, in order.
     pub services: Vec<ServiceNote>,
+    /// The heaviest of each tenant, the heaviest first.
+    pub senders: Vec<Sent>,
 }
 
 impl Catalog {
@@ -70,6 +73,24 @@ impl Catalog {
     pub fn note_service(&self, note: ServiceNote) {
         let now = self.link.context.host.now();
         self.link.strain.update(|it| it.note(note, now));
+    }
+
+    /// Counts the bytes that services have `sent` to this node.
+    pub fn count_sent(&self, tenant: &Tenant, sent: Vec<(String, u64)>) {
+        let now = self.link.context.host.now();
+        (self.link.strain).update(|it| it.senders.count(tenant, sent, now));
+    }
+
+    /// The one that has sent most to this node in the last minute.
+    pub fn heaviest_service(&self, tenant: &Tenant) -> Option<String> {
+        let now = self.link.context.host.now();
+        (self.link.strain).update(|it| it.senders.heaviest_of(tenant, now))
+    }
+
+    /// What this node's next heartbeat would say.
+    pub fn own_strain(&self) -> StrainReport {
+        let now = self.link.context.host.now();
+        (self.link.strain.update(|it| it.report(now))).unwrap_or_default()
     }
 
     pub async fn totals_of(&self, tenant: &Tenant) -> Result<Totals> {
@@ -143,10 +164,12 @@ impl Catalog {
             claimed,
             damaged_files,
             services,
+            senders,
         }) = reply
         {
             link.hear(heartbeat, asked);
-            (status.damaged_files, status.services) = (damaged_files, services);
+            (status.damaged_files, status.services, status.senders) =
+                (damaged_files, services, senders);
             // A merge may be under way that the policy would no longer start.
             (status.leader, status.nodes, status.backlog) =
                 (Some(leader), nodes, backlog.unwrap_or(0).max(claimed));

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use crate::{
     protocol::NodeInfo,
+    senders::Sent,
     strain::{CompactionDebt, ServiceNote, StrainReport},
 };
 
@@ -87,6 +88,11 @@ impl Membership {
     pub fn service_notes(&self) -> Vec<ServiceNote> {
         let notes = self.strains.values().flat_map(|it| &it.services);
         notes.sorted().dedup().cloned().collect()
+    }
+
+    pub fn senders(&self) -> Vec<Sent> {
+        let sent = self.strains.values().flat_map(|it| &it.senders);
+        Sent::heaviest(sent.map(|it| ((&it.tenant, &*it.service), it.bytes)))
     }
 
     fn drop_silent(&mut self, now: Instant) {

@@ -246,6 +246,7 @@ impl Leader {
                 let backlog = with_backlog.then(|| {
                     (config.backlog)(&state.snapshot(), heartbeat.now, least_merge_memory(&nodes))
                 });
+                let senders = self.membership.lock().senders();
                 Reply::Status {
                     heartbeat,
                     leader: config.advertise.clone(),
@@ -254,6 +255,7 @@ impl Leader {
                     claimed,
                     damaged_files: self.garbage.damaged_files(),
                     services: self.membership.lock().service_notes(),
+                    senders,
                 }
             }
             Request::Claim { id, entries } => {

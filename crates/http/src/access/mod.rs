@@ -21,7 +21,7 @@ pub mod sign_on;
 pub use self::{
     gate::{Gate, key_routes},
     keys::{InvalidKeys, Key, Keys, Scope},
-    limits::Quota,
+    limits::{Quota, WriteCharge},
     principal::{Forwarded, Principal, Scopes},
     services::Services,
 };

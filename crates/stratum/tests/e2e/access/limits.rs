@@ -6,7 +6,7 @@ use stratum_lab::client::{Failure, Query};
 
 use super::{KeyFile, client};
 use crate::bed::{Bed, eventually, status_of};
-use crate::records::{CENSUS, census_of, now, numbered};
+use crate::records::{CENSUS, census_of, log, logs_of, now, numbered};
 
 #[tokio::test]
 async fn writes_beyond_the_rate_wait_for_it() {
@@ -18,7 +18,8 @@ async fn writes_beyond_the_rate_wait_for_it() {
     let bed = Bed::start([keys.node("all")]).await;
     let [acme, globex] = secrets.map(|key| client(&bed, 0, &key));
     let operator = client(&bed, 0, &operator);
-    let [first, second] = [numbered(now(), 0..5000).gzip(), numbered(now(), 5000..5001)];
+    // They are of one service.
+    let [first, second] = [numbered(now(), 0..4998).gzip(), numbered(now(), 4998..4999)];
 
     acme.send(&first).await.unwrap();
     let refusal = acme.send(&second).await.unwrap_err();
@@ -36,7 +37,9 @@ async fn writes_beyond_the_rate_wait_for_it() {
     assert!(refusal.to_string().contains("write_bytes_per_second"));
     let metrics = operator.metrics().await.unwrap();
     assert!(metrics.contains("stratum_exports_refused_total{cause=\"overload\"} 1\n"));
-    let bulk = acme.post("/_bulk").body("{\"create\":{}}\n{}\n");
+    let bulk = acme
+        .post("/_bulk")
+        .body("{\"create\":{}}\n{\"service\":\"service-0\"}\n");
     let bulk = bulk.header("content-type", "application/x-ndjson");
     assert_eq!(bulk.send().await.unwrap().status(), 429);
     let metrics = operator.metrics().await.unwrap();
@@ -56,7 +59,7 @@ async fn writes_beyond_the_rate_wait_for_it() {
         };
         eventually("the status names it", throttled, |it| *it == named).await;
     }
-    assert_eq!(json!(acme.sql(CENSUS).await.unwrap().rows), census_of(5000));
+    assert_eq!(json!(acme.sql(CENSUS).await.unwrap().rows), census_of(4998));
     for export in [&first, &second] {
         globex.send(export).await.unwrap();
     }
@@ -69,7 +72,59 @@ async fn writes_beyond_the_rate_wait_for_it() {
     )
     .await
     .unwrap();
-    assert_eq!(json!(acme.sql(CENSUS).await.unwrap().rows), census_of(5001));
+    assert_eq!(json!(acme.sql(CENSUS).await.unwrap().rows), census_of(4999));
+}
+
+#[tokio::test]
+async fn the_heaviest_service_is_named_and_refused_first() {
+    let keys = KeyFile::new();
+    let secrets = ["acme", "globex"].map(|tenant| keys.add(tenant, "read,write,admin"));
+    keys.append("[limits.acme]\nwrite_bytes_per_second = '1kB'");
+    let bed = Bed::start([keys.node("all"), keys.node("ingest")]).await;
+    let (acme, loud) = (client(&bed, 1, &secrets[0]), "lo\"ud");
+    let export = |service, count| logs_of(service, (0..count).map(|it| log(now() + it, "up")));
+
+    acme.send(&export(loud, 20_000)).await.unwrap();
+    for _ in 0..3 {
+        let refusal = acme.send(&export(loud, 2)).await.unwrap_err();
+        assert!(refusal.to_string().contains("write_bytes_per_second"));
+        acme.send(&export("quiet", 1)).await.unwrap();
+    }
+    client(&bed, 0, &secrets[0])
+        .send(&export("quiet", 1))
+        .await
+        .unwrap();
+    for (key, heaviest, refused) in [
+        (&secrets[0], json!([loud, "quiet"]), json!([loud])),
+        (&secrets[1], json!([]), json!([])),
+    ] {
+        let named = async || {
+            let (_, status) =
+                crate::removal::call(client(&bed, 0, key).get("/api/v1/status")).await;
+            let sent = status["heaviest_services"].as_array().unwrap().iter();
+            json!([
+                Vec::from_iter(sent.map(|it| &it["service"])),
+                status["refused_services"]
+            ])
+        };
+        eventually("the status names them", named, |it| {
+            *it == json!([heaviest, refused])
+        })
+        .await;
+    }
+    let metrics = acme.metrics().await.unwrap();
+    for name in ["stratum_heaviest_service_bytes", "stratum_refused_service"] {
+        let series = format!(r#"{name}{{tenant="acme",service="lo\"ud"}} "#);
+        assert!(metrics.contains(&series), "{metrics}");
+    }
+
+    // The others have no more than the limit either.
+    acme.send(&export("second", 10_000)).await.unwrap();
+    acme.send(&export("quiet", 1)).await.unwrap_err();
+    let count = client(&bed, 0, &secrets[0])
+        .sql("SELECT count(*) FROM logs")
+        .await;
+    assert_eq!(json!(count.unwrap().rows), json!([[30_004]]));
 }
 
 #[tokio::test]
