@@ -123,3 +123,27 @@ export const dryRun = (asked: PurgeRequest) =>
 
 export const purge = (asked: PurgeRequest) =>
   requestJson<Purge>(PURGES, NEVER, { ...asked, timeout_ms: PURGE_TIMEOUT_MS });
+
+export interface Senders {
+  heaviest_services: { service: string; bytes: number }[];
+  refused_services: string[];
+  stale: boolean;
+}
+
+export interface Mute {
+  id: string;
+  service: string;
+  level: string | null;
+  until: string;
+}
+
+const MUTES = "/api/v1/mutes";
+
+export const senders = (signal: AbortSignal) => requestJson<Senders>("/api/v1/status", signal);
+
+export const mutes = async (signal: AbortSignal) => (await requestJson<{ mutes: Mute[] }>(MUTES, signal)).mutes;
+
+export const mute = (asked: { service: string; level?: string; for: string }) => requestJson<Mute>(MUTES, NEVER, asked);
+
+export const lift = (id: string) =>
+  request(`${MUTES}/${id}`, NEVER, undefined, undefined, { method: "DELETE", headers: {} });

@@ -10,11 +10,12 @@ import { bytes } from "../ui/numbers";
 import { navigate, update, useRoute } from "../url/navigation";
 import { Purges } from "./Purges";
 import { RetentionPage } from "./Retention";
+import { Senders } from "./Senders";
 import { UsagePage } from "./Usage";
 
 export function Storage() {
   const { params } = useRoute();
-  const tab = (["retention", "purges"] as const).find((known) => known === params.tab);
+  const tab = (["senders", "retention", "purges"] as const).find((known) => known === params.tab);
   const range = { from: params.from ?? "now-24h", to: params.to ?? "now" };
   const held = useStatus()?.bucket_bytes;
   return (
@@ -25,6 +26,7 @@ export function Storage() {
           value={tab}
           options={[
             [undefined, "Usage"],
+            ["senders", "Senders"],
             ["retention", "Retention"],
             ["purges", "Purges"],
           ]}
@@ -35,6 +37,7 @@ export function Storage() {
       </div>
       <div className="scrolls saved-page storage">
         {!tab && <UsagePage range={range} service={params.service} />}
+        {tab === "senders" && <Senders />}
         {tab === "retention" && <RetentionPage />}
         {tab === "purges" && <Purges />}
       </div>
