@@ -231,17 +231,25 @@ async fn neither_does_a_later_line_or_a_log_s_id() {
     std::fs::write(&file, &lines).unwrap();
     let bodies = [
         format!("span_id={CARD}"),
+        format!("dd.trace_id={CARD}"),
         format!("\"holder\":\n\"{WORD}\""),
     ];
-    let logs = logs_of("pay", bodies.map(|it| log(start, &it)));
+    let logs = logs_of(
+        "pay",
+        [0, 1, 2].map(|it| log(start + 2 * it as u64, &bodies[it])),
+    );
     for _ in 0..2 {
         ingest(&bed, &file);
         assert_eq!(post(&bed, 0, "/api/v1/lines", lines.clone()).await.0, 200);
         bed.store(&logs).await;
-        assert_eq!(bed.count("logs").await, 22);
+        assert_eq!(bed.count("logs").await, 23);
     }
     let all = bed.rows("SELECT * FROM logs").await.to_string();
-    assert!(!SECRETS.iter().any(|it| all.contains(it)), "{all}");
+    let in_hex = format!("{:x}", CARD.parse::<u64>().unwrap());
+    assert!(
+        ![CARD, WORD, &in_hex].iter().any(|it| all.contains(it)),
+        "{all}"
+    );
 }
 
 /// Pairs that differ only in what is masked, in a block with an identity.
