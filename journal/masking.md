@@ -68,13 +68,13 @@ Processor time for a log with five attributes and a real line of 114 bytes in wh
 | and three keys | 836, 1,019 ns | 323, 366 ns |
 | and two patterns | 810, 1,154 ns | 542, 605 ns |
 
-The whole write also seals each id and link, and asks the registrars about twice as many ids. It was measured only at opt-level 1 with debug assertions, on the same loaded machine. These are the microseconds of processor for a record, on one node with the roles `ingest` and `catalog`, over 400,000 records of `stratum-lab load`, in three alternating runs:
+The whole write also seals each id and link, and asks the registrars about twice as many ids. These are the microseconds of processor for a record, on one node with the roles `ingest` and `catalog` and a folder in memory, at opt-level 3 (commit 30772837). Each is the median and range of seven alternating runs of `stratum-lab load --records 0 --rate 60000` for 10 s, beside compilers on the same cores (measured):
 
-| off | cards | cards and three keys |
+| off | cards | cards, three keys and two patterns |
 |--:|--:|--:|
-| 12.7, 12.1, 11.8 | 15.6, 13.5, 13.1 | 15.0, 13.8, 14.9 |
+| 9.3 (8.2 to 9.8) | 10.6 (9.4 to 11.3) | 10.8 (10.3 to 12.8) |
 
-That is 1.4 to 3.1 µs more, or 11 to 27%. **So the aim of under 1 µs is shown for the search alone, and not for the whole write.** A release build has yet to be measured. The second question could be spared for ids whose times are well after the first masking, once recoveries seal the ids that they work out from rows.
+That is about 1.5 µs more, or 15%. Four unpaced runs of two million records, with retries, gave medians of 9.7, 10.5 and 11.2. **So the aim of under 1 µs is met by the search alone, and missed by the whole write.** The second question could be spared for ids whose times are well after the first masking, once recoveries seal the ids that they work out from rows.
 A record in which something is masked is built twice and hashed twice more, which we guess at 4 µs.
 A tenant that has never masked anything pays one test for each record.
 
