@@ -539,6 +539,9 @@ impl Intake {
     ) -> Result<(), WriteError> {
         self.cpu_limit.check(!self.builder_has_scope)?;
         if verdict.is_err() {
+            if let Some(mask) = &mut self.mask {
+                mask.pass_over(origin, record);
+            }
             return self.charge();
         }
         let mask = self.mask.as_mut().filter(|_| !self.builder_has_scope);

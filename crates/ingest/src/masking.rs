@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use stratum_catalog::TenantRules;
 use stratum_dedup::{Fingerprinter, Sealer, StoredRowIds};
 use stratum_format::{Additions, Row, Rows, RowsBuilder, Seal, Tombstone};
-use stratum_mask::{Kinds, MARK_KEY, Masker, Scanner, reveals_masked_text};
-use stratum_model::{Log, Masking, Origin, Signal, Span, Tenant, Value};
+use stratum_mask::{Kinds, MARK_KEY, Masker, OpenValue, Scanner, reveals_masked_text};
+use stratum_model::{Attributes, Log, Masking, Origin, Signal, Span, Tenant, Value};
 
 use self::service::mask_origin;
 pub(crate) use self::service::stored_names;
@@ -69,6 +69,8 @@ pub(crate) struct Mask {
     masker: Arc<Masker>,
     scanner: Scanner,
     sealer: Sealer,
+    /// What the last log of each service has left open, by the name that was sent.
+    open_values: HashMap<String, OpenValue>,
     /// What is masked of the current origin.
     of_origin: Kinds,
     unmasked: RowsBuilder,
@@ -93,6 +95,7 @@ impl Mask {
             scanner: masker.scanner(),
             masker,
             sealer,
+            open_values: HashMap::new(),
             of_origin: Kinds::default(),
             unmasked: RowsBuilder::new(signal),
             unmasked_has_origin: false,
@@ -118,6 +121,31 @@ impl Mask {
         masked
     }
 
+    /// A rejected log may have the key of a value in the next.
+    pub fn pass_over(&mut self, origin: &Origin, record: Record) {
+        if let Record::Log(log, additions, _) = record {
+            self.scan_log(origin, log, additions);
+            self.scanner.take_kinds();
+        }
+    }
+
+    fn scan_log<'a>(
+        &mut self,
+        origin: &Origin,
+        log: &Log<'a>,
+        additions: &Additions<'a>,
+    ) -> Option<(Log<'a>, Attributes<'a>)> {
+        let service = || RowsBuilder::service_of(origin);
+        if !self.open_values.is_empty() {
+            self.scanner.open_value = self.open_values.remove(&service());
+        }
+        let masked = self.scanner.log(log, &additions.attributes);
+        if let Some(open) = self.scanner.open_value.take() {
+            self.open_values.insert(service(), open);
+        }
+        masked
+    }
+
     /// Gives the `builder` the row of a `record` from the current `origin`. Returns the length of its body, if it has masked a log.
     pub fn push(
         &mut self,
@@ -135,7 +163,7 @@ impl Mask {
         let mut body_bytes = None;
         match record {
             Record::Log(sent, additions, is_observed) => {
-                let masked = self.scanner.log(sent, &additions.attributes);
+                let masked = self.scan_log(origin, sent, additions);
                 let copy =
                     || is_origin_masked.then(|| (sent.clone(), additions.attributes.clone()));
                 let Some((mut log, attributes)) = masked.or_else(copy) else {

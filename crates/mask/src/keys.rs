@@ -1,6 +1,6 @@
 //! Finds the values of listed keys: among attributes by their names, and in a text as JSON, logfmt, a URL or XML has them.
 //!
-//! A value may go on in the lines below its key, as far as they are indented further. Those may be logs of their own ([`OpenValue`]).
+//! A value may go on in the lines below its key, as far as they are nested deeper. Those may be logs of their own ([`OpenValue`]).
 
 use std::ops::Range;
 
@@ -87,7 +87,7 @@ pub fn for_each_value(keys: &[Key], path: &str, text: &[u8], mut visit: impl FnM
 #[derive(Clone, Copy)]
 pub struct OpenValue {
     /// Of the key's line.
-    indent: usize,
+    depth: usize,
     /// JSON's key must have a value, however the next line is indented.
     is_due: bool,
 }
@@ -100,7 +100,7 @@ impl OpenValue {
         (openings.any(|it| text[value.start..].strip_prefix(it).is_some_and(is_blank))).then(|| {
             let line = text.trim_ascii_end();
             Self {
-                indent: indent_of_last_line(line),
+                depth: depth_at(line, line.len()),
                 is_due: line.ends_with(b"\":") || line.ends_with(b"\" :"),
             }
         })
@@ -108,7 +108,7 @@ impl OpenValue {
 
     /// Whether the next `line` is a part of it.
     pub fn takes(&mut self, line: &[u8]) -> bool {
-        std::mem::take(&mut self.is_due) || indent_of(line) > self.indent
+        std::mem::take(&mut self.is_due) || depth_of(line) > self.depth
     }
 }
 
@@ -116,15 +116,22 @@ fn indent_of(line: &[u8]) -> usize {
     line.len() - line.trim_ascii_start().len()
 }
 
-fn indent_of_last_line(text: &[u8]) -> usize {
-    indent_of(&text[memchr::memrchr(b'\n', text).map_or(0, |it| it + 1)..])
+/// Orders lines by their nesting. The items of a list in YAML need not be indented further than their key.
+fn depth_of(line: &[u8]) -> usize {
+    let indent = indent_of(line);
+    2 * indent + usize::from(line[indent..].starts_with(b"- "))
 }
 
-/// Of the first line, and those after it that are indented by more than `indent`.
-fn block_bytes(text: &[u8], indent: usize) -> usize {
+/// Of the line that has that byte.
+fn depth_at(text: &[u8], at: usize) -> usize {
+    depth_of(&text[memchr::memrchr(b'\n', &text[..at]).map_or(0, |it| it + 1)..])
+}
+
+/// Of the first line, and those after it that are deeper than `depth`.
+fn block_bytes(text: &[u8], depth: usize) -> usize {
     let ends_block = |at: &usize| {
         let line = text[at + 1..].split(|it| *it == b'\n').next();
-        line.is_some_and(|it| indent_of(it) < it.len() && indent_of(it) <= indent)
+        line.is_some_and(|it| indent_of(it) < it.len() && depth_of(it) <= depth)
     };
     let end = memchr::memchr_iter(b'\n', text).find(ends_block);
     let block = text[..end.unwrap_or(text.len())].trim_ascii_end();
@@ -176,11 +183,10 @@ fn value_of(text: &[u8], name: &Range<usize>) -> Option<Range<usize>> {
             let gap = &text[at..start];
             let ends_line = || matches!(rest[word..], [b'\r' | b'\n', ..]);
             if gap.contains(&b'\n') || BLOCK_SIGNS.contains(&&rest[..word]) && ends_line() {
-                let indent = indent_of_last_line(&text[..name.end]);
-                let is_block =
-                    !gap.contains(&b'\n') || indent_of_last_line(&text[..start]) > indent;
+                let depth = depth_at(text, name.end);
+                let is_block = !gap.contains(&b'\n') || depth_at(text, start) > depth;
                 0..word.max(if is_block {
-                    block_bytes(rest, indent)
+                    block_bytes(rest, depth)
                 } else {
                     0
                 })

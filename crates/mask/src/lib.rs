@@ -30,12 +30,13 @@ use stratum_model::Masking;
 
 pub use self::{
     cards::first_card,
+    keys::OpenValue,
     marks::Kinds,
     records::{MARK_KEY, reveals_masked_text},
 };
 use self::{
     escapes::Unescaped,
-    keys::{Key, OpenValue},
+    keys::Key,
     marks::{Mark, Marks},
     patterns::Pattern,
     seen::Seen,
@@ -69,8 +70,8 @@ pub struct Scanner {
     kinds: Kinds,
     /// The keys of the maps around the value at hand, each with a dot after it.
     path: String,
-    /// What the body of the last log has left open.
-    open_value: Option<OpenValue>,
+    /// What the body of the last log has left open. The next is taken to be of the same writer.
+    pub open_value: Option<OpenValue>,
     /// The same, of the last text in which a key was found.
     last_opened: Option<OpenValue>,
     /// Room for the text of a number.

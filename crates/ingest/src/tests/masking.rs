@@ -1,6 +1,6 @@
 //! Changes of the masking while a write is on its way, and retries across them once ids have expired.
 
-use itertools::iproduct;
+use itertools::{Itertools, iproduct};
 use stratum_catalog::RuleChange;
 use stratum_model::Masking;
 use tokio::time::sleep;
@@ -207,4 +207,55 @@ async fn services_whose_names_are_masked_stay_apart() {
             ),
         }
     }
+}
+
+/// Sends `lines`, each a service, an age and a body, in one request while `cvv` is masked. Gives the stored bodies, sorted.
+async fn stored_bodies(lines: &'static [(&str, Nanos, &str)]) -> Vec<String> {
+    let cluster = Cluster::new().await;
+    let (ingester, now) = (cluster.ingester(Duration::ZERO), cluster.now);
+    cluster.mask(masking(false, &["cvv"], &[])).await;
+    let decode = move |intake: &mut Intake| {
+        lines.iter().try_for_each(|&(service, age, body)| {
+            let origin = Origin {
+                resource: vec![("service.name".into(), service.into())],
+                ..Origin::default()
+            };
+            let mut log = Log {
+                time: now - age,
+                body: body.into(),
+                ..Log::default()
+            };
+            intake.end_block();
+            intake.change_origin();
+            intake.push_log(&origin, &mut log)
+        })
+    };
+    let admitted = ingester.admit(&Tenant::default()).unwrap();
+    (ingester.write(admitted, envelope(), decode).await).unwrap();
+    let body = |row: stratum_format::Row| match row.restore() {
+        Some((_, stratum_format::Restored::Log(log))) => match log.body {
+            stratum_model::Value::Text(body) => body.into_owned(),
+            other => panic!("{other:?}"),
+        },
+        _ => panic!("it is no log"),
+    };
+    let rows = cluster.rows().await;
+    (rows.iter().flat_map(|it| it.iter()).map(body).sorted()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_value_is_masked_though_the_line_with_its_key_is_rejected() {
+    let lines = &[("shop", 1000 * DAY, r#"{"cvv":"#), ("shop", 0, "  123}")];
+    assert_eq!(stored_bodies(lines).await, ["***"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_value_goes_on_only_in_the_logs_of_its_own_service() {
+    let lines = &[
+        ("shop", 0, r#"{"cvv":"#),
+        ("db", 0, "disk is full"),
+        ("shop", 0, "  123}"),
+    ];
+    let expected = ["***", "disk is full", r#"{"cvv":"#];
+    assert_eq!(stored_bodies(lines).await, expected);
 }
