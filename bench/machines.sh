@@ -31,11 +31,12 @@ catalog() { node catalog "$@"; }
 writer() { node ingest,compact "$@"; }
 query() { node query "$@"; }
 
-# Loads a thin month, and then sends and asks.
+# Loads two hours, and then sends and asks. A history of under 5,000 records a second gets too few
+# summaries, and then every count scans it, and all the late live records that fall into it.
 crowd() {
     stratum-lab bench --url "$(urls 4318 "$QUERIERS")" --ingest-url "$(urls 4318 "$WRITERS")" \
         --s3-url "$(urls 9000 "$BUCKETS")" --sender "$(urls 9100 "$SENDERS")" --outside-faults \
-        --benchmark wide-days --span 29d --records "${RECORDS:-100M}" --rate "${RATE:-1.9M}" --gzip \
+        --benchmark wide-days --span 2h --records "${RECORDS:-60M}" --rate "${RATE:-1.9M}" --gzip \
         --engineers "${PEOPLE:-200}" --dashboards "${PEOPLE:-200}" --last-minute --alone 0 "$@"
 }
 
