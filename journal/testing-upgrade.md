@@ -100,3 +100,67 @@ Its 120,000 summarized logs have no identity, which keeps it to 232 kB. Its test
 ## A second reading
 
 No test was weakened between 1c871104 and 5ab3fe34, as far as files of tests with removed lines show. Those changes follow new signatures or add assertions. Tests within source files were not read.
+
+# A third test: from release 0.3, and into masking
+
+All figures are measured, on 14 cores that compilers kept at a load of 50 to 190. So they say nothing of speed, and each case ran once. Release 0.3 is 27bda85b.
+
+**The rig** was a script, which is not kept. Three nodes had keys and TLS, on the stand-in with S3's latency, with an id window of zero and a grace of 20 s.
+Clients sent nine kinds of request: OTLP logs with uids, with fine times, under a key, and without times in two ways; spans; lines; bulk documents; and Loki's streams. They gave up on one attempt in six after 150 ms.
+They resent requests of every age, and cut those of five kinds into overlapping pieces. A tenth of the records was purged in rounds, a tenth fell under a rule of 90 s, and a tenth had a card. Every two seconds or so a line tripped an alert rule.
+
+Readers asked for rows by SQL, and for counts by SQL, histograms, tables and LogQL. Each answer was held between what had been acknowledged before it and what had been sent by its end. For about one count in seven those bounds were equal. After each stage a census checked every record by its number.
+
+## The upgrade
+
+It followed docs/upgrading.md: 0.3, each node replaced, each put back, each replaced again, and `stratum upgrade` while the leader was killed. Then masking was turned on and the store backed up under load. The bucket was destroyed, and the backup was copied to a new one and served.
+A fault followed each step: a kill or a pause of the leader or of any node, or a bucket that failed, hung, lost its replies or was down. A whole run had 19.
+
+| run | build | records | answers | result |
+|---|---|--:|--:|---|
+| a trial of the script | 0.3 alone | | | **Failed, by the script.** It did not know the words of Loki's 400 for expired entries, and retried for ever |
+| seed 1, stopped after 139 s | 2fa7db6f | 253,448 | 1,068 | **Failed, by the judge.** Records stayed visible for over 3 s beyond their rule. The manual allows a minute for a change of leader, so the judge now allows 63 s |
+| seed 1 | 2fa7db6f | 834,980 | 3,783 | **Failed: three logs were doubled,** and 14 counts were out of bounds. The eight of those that were printed were one too high |
+| seed 2, with three shards of ids | 2fa7db6f | 960,736 | 4,169 | Held, but for five such doubles |
+| seed 3 | a draft of bfb93a81, lightly optimised | 864,336 | 3,970 | The same: five |
+
+**The doubles are [TQ7](bugs/fixed/TQ7-a-log-beside-a-refused-one-is-doubled.md),** which the manual states for data below level 3. In seed 1 a node of 0.3 stored all three, each at the edge of a piece whose next log a rule rejected.
+From seed 2 on the judge excused only such a log, and only if a node of 0.3 got the piece, or the first try came below level 3 and had that neighbour rejected. No second reader has checked that change or the 63 s.
+
+In the three whole runs nothing acknowledged was lost, nothing purged returned, and no card that was sent after masking was in the clear. The webhook heard of all 438 alerts, and of their ends. Release 0.3 verified the store after going back, and refused it after the raise. `stratum upgrade` refused beside old nodes, and named them. No drain took over 10 s.
+
+**`stratum-lab check --upgrade-from`** ran with seed 4101 on 2fa7db6f (2.2M records), and with 4102 on the later build (0.6M). **Both failed `SnapshotLifetime`,** four times and twice, and broke no other promise.
+Each time a tail's cursor got the 410 of the other release. That is by design, since the releases read a number in a search differently. But the manual's list of such searches lacked numbers, ids and quoted wildcards, and had comparisons and JSON, which do go on. It is corrected.
+
+## Earlier formats
+
+The seven samples of formats 3 to 6 were each unpacked into a folder and verified. Each then took retried writes, was compacted to a file or two, and was raised to level 3 and masked. It took those writes again and new ones, and a purge. Its backup was served after the store had been deleted.
+At every stage the sample's rows were as they had first been read, 400 or 130,200 of them, and each new line was there once. That was on 2fa7db6f.
+
+## Masking, after KN128 and KN129
+
+Both scripts first ran on 2fa7db6f, to show that they can fail.
+
+| case | 2fa7db6f | with the fixes |
+|---|---|---|
+| 1,050 requests, from 15 odd origins under 10 settings: services named by Kubernetes, by a number, a list or bytes, by two cards with the same last digits, or with a card across the 255th byte. A sixth of the records was purged. All were resent under each setting, cut anew where they may be, and again after a recovery without ids | 13,984 rows where 10,500 belong | 376c1911: exact, all 16 times |
+| The rig, with a service's name that has a card and another that patterns match. About 16 changes of the setting, two mutes, four purges, 11 faults, a recovery and a restore. Seed 11 | 484 violations before it was stopped | 376c1911: held, with 369,396 records |
+| The same with three shards, and a recovery without either copy of the ids. Seed 12 | | the draft of bfb93a81: held, with 374,088 |
+
+The failed run of the rig also called 40 logs without a time lost. They were stored, 1.2 s before they were sent, since a node stamps by the bucket's clock. The manual allows 5 s, and now so does the judge. Its census of such logs takes no range, and was not changed.
+
+**Fifteen notations, sent one at a time, broke KN129's fix in three ways:** a leak past a rejected line, another service's log masked whole, and YAML's lists. [All three are fixed](bugs/fixed/N-masking-misses-some-notations.md#what-the-first-fix-missed).
+A value in a log of its own still stays in the clear if it is not indented, as between `<cvv>` and `</cvv>`, if its colon is on that line too, or if it is the rest of a quoted text. The manual promises only indented lines.
+
+## The heaviest senders, and mutes
+
+These ran on the draft of bfb93a81.
+
+| case | result |
+|---|---|
+| Beside a node of 0.3 | Writes go on. The list is empty while 0.3 leads, and lacks what its nodes took |
+| Another tenant, a key for some services, and masked names | Each sees only its own services and mutes. No masked name is in the status, the metrics or a node's log |
+| A name with quotes, a backslash and line breaks | `promtool` reads the metrics |
+| A mute, across a kill of the leader, a restore and a recovery | It holds, and SQL, searches and Loki's API name it |
+| A limit of 200 kB/s, and one flood | 206 kB/s got in. A quiet service was refused 0 of 21 times |
+| **Two equal floods, or one under ever new names** | 210 kB/s got in. **The quiet service was refused 33 of 42 and 38 of 45 times,** and `stratum status` listed it as over its share. Only the one heaviest service is refused first. This is now a stated limit |
