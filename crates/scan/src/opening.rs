@@ -11,7 +11,7 @@ use stratum_format::{Bloom, Fixed, Footer, Key, KeyClass, Segment, Severities};
 use stratum_model::{Entry, TimeRange};
 use stratum_plan::{
     postings::{common, join_overlaps, overlaps},
-    summaries::{Bound, Located},
+    summaries::{Bound, LocatedInFile},
 };
 use tokio::task::JoinSet;
 
@@ -38,7 +38,7 @@ pub struct Opening {
     pub(crate) postings: Vec<(String, Vec<TimeRange>)>,
     /// Whether those are of ids, and so exact to the second.
     pub(crate) has_found_ids: bool,
-    pub(crate) located: Option<Located>,
+    pub(crate) located: Option<LocatedInFile>,
     /// Whether the filter may reject some of those services.
     pub(crate) judges_services: bool,
     /// Whether bloom filters of words are to be read.

@@ -28,7 +28,7 @@ pub use stratum_summary::{Periods, Tile};
 pub use self::{
     accounts::{Miscounted, PeriodAccounts},
     covers::Covers,
-    located::{Bound, Located, Place},
+    located::{Bound, Located, LocatedInFile, Place},
     pending::Pending,
     terms::TermJudge,
     test::{Leaf, LeafKind, Test},
