@@ -190,6 +190,7 @@ These eight, in order, explain why Stratum has its shape.
 | [where-the-time-goes.md](where-the-time-goes.md) | release 0.3 at full size, beside the hardware's limit; five flaws of the benchmark, mended |
 | [time-after-homes.md](time-after-homes.md) | the same table after homes, lists, timelines and standing results; what stands in the way of 500 ms |
 | [time-after-the-scheduler.md](time-after-the-scheduler.md) | the same after one scheduler, admission and cheaper GETs, in turn with the commit before them; a storm |
+| [last-tuning.md](last-tuning.md) | sharing the places of the slowest spans among files; ways of keeping scans off a core, none of which was kept |
 | [true-rate.md](true-rate.md), [benchmark-runs.md](benchmark-runs.md) | the benchmark at 1.9M records a second, and where the time goes; earlier runs of the smaller ones |
 | [real-machines.md](real-machines.md) | the true rate with real ingest, over a real network |
 | [benchmark.md](benchmark.md), [lifelike-benchmarks.md](lifelike-benchmarks.md), [synthesised-past.md](synthesised-past.md), [s3-stand-in.md](s3-stand-in.md), [clickhouse.md](clickhouse.md) | how speed is measured |

@@ -64,4 +64,4 @@ A profile put over half of the waves' planning in one question: whether counts v
 | after | 254 | 828 | 5% | 196 | 620 to 947 |
 
 That is one run of each, of about 105 queries from one seed, beside other programs. The later build has other changes too, and its machine was less busy. So the gain is likely, and its size is not shown.
-Those queries still run for 300 to 500 ms on one thread. The next items of the profile are `Located::of_file`, and the same walk for each listed file.
+Those queries still run for 300 to 500 ms on one thread. The next items of the profile are `Located::of_file`, and the same walk for each listed file. Both were [cut later](last-tuning.md).
