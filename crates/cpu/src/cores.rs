@@ -49,7 +49,6 @@ struct State {
     /// Those that have a turn, by [`Size`].
     queries: [usize; 2],
     small_waiting: usize,
-    last_small: Option<Instant>,
     /// So many writes count as running until then, whether or not they are.
     expected_writes: Option<(usize, Instant)>,
     /// How long the latest writes computed, and how long that took them.
@@ -87,15 +86,8 @@ impl State {
     /// another query runs already.
     fn is_crowded(&self) -> bool {
         let (writes, [small, large]) = (self.writes(), self.queries);
-        use crate::{AWAKE, MODE};
-        use std::sync::atomic::Ordering::Relaxed;
-        let [spare, linger, awake] = MODE.each_ref().map(|it| it.load(Relaxed));
-        let is_recent = small > 0 || self.last_small.is_some_and(|it| it.elapsed() < Duration::from_millis(linger as u64));
-        let [q, t, l] = AWAKE.each_ref().map(|it| it.load(Relaxed));
-        let mut extra = if is_recent { spare } else { 0 };
-        if awake > 0 && is_recent { extra += q.saturating_sub(small) + t + if awake > 1 { l } else { 0 }; }
-        let is_alone = writes + small + extra == 0 || small + large == 0;
-        self.small_waiting > 0 || !is_alone && !self.has_core_beside(writes, small + large + extra)
+        let is_alone = writes + small == 0 || small + large == 0;
+        self.small_waiting > 0 || !is_alone && !self.has_core_beside(writes, small + large)
     }
 
     fn rations_for(&self, size: Size) -> Rations {
@@ -293,7 +285,6 @@ impl Drop for Turn<'_> {
         if let Some(cores) = self.cores {
             cores.release(|state| {
                 state.queries[self.size as usize] -= 1;
-                if self.size == Size::Small { state.last_small = Some(Instant::now()); }
                 state.add_to(self.rations, -self.used.as_secs_f64());
             });
         }

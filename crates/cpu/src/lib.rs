@@ -31,16 +31,6 @@ pub use crate::{
     supply::Supply,
 };
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-static MODE: [AtomicUsize; 3] = [const { AtomicUsize::new(0) }; 3];
-static AWAKE: [AtomicUsize; 3] = [const { AtomicUsize::new(0) }; 3];
-thread_local! { static IS_AWAKE: Cell<bool> = const { Cell::new(false) }; }
-/// Experiment.
-pub fn awake(kind: usize, is: bool) {
-    if kind < 3 && IS_AWAKE.replace(is) != is {
-        if is { AWAKE[kind].fetch_add(1, Relaxed); } else { AWAKE[kind].fetch_sub(1, Relaxed); }
-    }
-}
 static CORES: OnceLock<Cores> = OnceLock::new();
 
 thread_local! {
@@ -53,14 +43,6 @@ thread_local! {
 
 /// From now on, writes and queries share so many cores.
 pub fn share(count: usize) {
-    if let Ok(path) = std::env::var("TUNE_MODE") {
-        std::thread::spawn(move || loop {
-            for (to, it) in MODE.iter().zip(std::fs::read_to_string(&path).unwrap_or_default().split_whitespace()) {
-                to.store(it.parse().unwrap_or(0), Relaxed);
-            }
-            std::thread::sleep(Duration::from_millis(100));
-        });
-    }
     CORES.get_or_init(|| Cores::new(count, process_time));
     METER.get_or_init(|| Meter::new(count, Instant::now(), process_time()).into());
 }

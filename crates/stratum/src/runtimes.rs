@@ -73,16 +73,12 @@ impl Runtimes {
         let [mut queries, mut large_queries] = ["query", "large-query"].map(|name| {
             let mut builder = builder(name, query_threads, 0);
             builder.thread_stack_size(QUERY_STACK_BYTES);
-            let kind = if name == "query" { 0 } else { 3 };
-            builder.on_thread_park(move || { stratum_cpu::charge_thread(); stratum_cpu::awake(kind, false) });
-            builder.on_thread_unpark(move || stratum_cpu::awake(kind, true));
+            builder.on_thread_park(stratum_cpu::charge_thread);
             builder
         });
         let transfers = |name| {
             let mut builder = builder(name, (cores / 2).max(2), 0);
-            let kind = if name == "transfer" { 1 } else { 2 };
-            builder.on_thread_park(move || { stratum_cpu::charge_thread(); stratum_cpu::awake(kind, false) });
-            builder.on_thread_unpark(move || stratum_cpu::awake(kind, true));
+            builder.on_thread_park(stratum_cpu::charge_thread);
             builder.thread_keep_alive(READER_IDLE_TIME).build()
         };
         let has_room = affordable_cores(2 * cores, memory_bytes) == 2 * cores;
