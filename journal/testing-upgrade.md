@@ -135,7 +135,7 @@ Each time a tail's cursor got the 410 of the other release. That is by design, s
 ## Earlier formats
 
 The seven samples of formats 3 to 6 were each unpacked into a folder and verified. Each then took retried writes, was compacted to a file or two, and was raised to level 3 and masked. It took those writes again and new ones, and a purge. Its backup was served after the store had been deleted.
-At every stage the sample's rows were as they had first been read, 400 or 130,200 of them, and each new line was there once. That was on 2fa7db6f.
+At every stage the sample's rows were as they had first been read, 400 or 130,200 of them, and each new line was there once. That was on 2fa7db6f, and again on 9178df96.
 
 ## Masking, after KN128 and KN129
 
@@ -143,7 +143,7 @@ Both scripts first ran on 2fa7db6f, to show that they can fail.
 
 | case | 2fa7db6f | with the fixes |
 |---|---|---|
-| 1,050 requests, from 15 odd origins under 10 settings: services named by Kubernetes, by a number, a list or bytes, by two cards with the same last digits, or with a card across the 255th byte. A sixth of the records was purged. All were resent under each setting, cut anew where they may be, and again after a recovery without ids | 13,984 rows where 10,500 belong | 376c1911: exact, all 16 times |
+| 1,050 requests, from 15 odd origins under 10 settings: services named by Kubernetes, by a number, a list or bytes, by two cards with the same last digits, or with a card across the 255th byte. A sixth of the records was purged. All were resent under each setting, cut anew where they may be, and again after a recovery without ids | 13,984 rows where 10,500 belong | 376c1911 and 9178df96: exact, all 16 times |
 | The rig, with a service's name that has a card and another that patterns match. About 16 changes of the setting, two mutes, four purges, 11 faults, a recovery and a restore. Seed 11 | 484 violations before it was stopped | 376c1911: held, with 369,396 records |
 | The same with three shards, and a recovery without either copy of the ids. Seed 12 | | the draft of bfb93a81: held, with 374,088 |
 
