@@ -207,7 +207,11 @@ async fn every_sample_can_be_read_and_carried_on() {
 
         bed.cluster.start_stopped().await.unwrap();
         let migrated = manifest(&objects)["format"].as_u64().unwrap().max(6);
-        assert_eq!(manifest(&objects_of(&bed).await)["format"], migrated);
+        // Other objects may go between a listing and their reads, now that a node runs.
+        let path = format!("{}cluster/charter.json", Store::S3_PREFIX);
+        let stored = bed.bucket.read(&path).await.unwrap();
+        let stored: Value = serde_json::from_slice(&stored).unwrap();
+        assert_eq!(stored["format"], migrated);
         assert_eq!(levels(&bed.cluster).await[0], migrated - 4);
         // Format 3 gave records other ids.
         let knows_retries = manifest(&objects)["format"] != 3;
