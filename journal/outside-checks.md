@@ -484,6 +484,50 @@ On a35a660 all 99 held, unchanged. They were first started outside the checkout 
 
 The project's own checker was run on 85d7cb6 for overload alone, and [failed on all five seeds](bugs/N-acks-fall-under-overload.md). That file has the later runs, which pass, and [lab-runs.md](lab-runs.md) the other scenarios.
 
+## All 475 scripts, after the redesigns of queries
+The outside reviews have left 475 scripts, each for one bug and with a control. Most had not run since 0.3. Here they ran up to 36 at a time on nine cores, which were about 80% busy.
+Each had a network namespace with only a loopback, but for the two that fetch an SDK. All figures are measured.
+
+**On 2fa7db6f, unchanged and once each, 421 held, 7 broke, and 47 failed in their set-up,** which is no pass. None showed a new loss, double, leak or wrong answer. These are the 54:
+
+| scripts | why | afterwards |
+|---|---|---|
+| `accepted-writes-exhaust-memory` (M1) | **A regression.** [One export took an ingester of 512 MiB to 559](bugs/fixed/N-a-flush-of-many-words-passes-the-memory.md), and to 557 in a second run. Release 0.3 peaks at 209 | Fixed. It holds on 099dfb6f, at 216 |
+| `a-lost-boundary-file-makes-the-leader-hammer-the-bucket` ([VA14](bugs/fixed/VA14-a-lost-boundary-file.md)) | It was still open | Fixed. It holds, in both runs since |
+| The 25 that drive a browser | That build lacked the web UI, by our mistake | All hold, unchanged, on a build that has it |
+| `the-follower-loses-a-crash-after-a-quiet-month` (FW5), `ingest-shuffles-lines-of-one-time` (LI5) | They count rows, and a stack trace is now one log | Copies that compare the lines hold. LI5's also orders lines that are not frames |
+| `an-ended-alert-fires-on-if-alertmanagers-reply-was-lost` (AL14) | It waits 110 s for its control's end. A late alert that was already over now stays in Alertmanager for six minutes, on purpose | A copy that waits 410 s holds, and all three alerts end together. **That promise is narrower than in 0.3** |
+| `retry-cut-on-a-busy-cluster-is-doubled` (E2) | One sender did not get 14 million logs stored in a minute, on busy cores or on idle ones. They are empty, and have a key and no time. Each such log now gets [an id of its own](one-rule-for-retries.md), and takes about 7 µs of the node's CPU. In 0.3 it took 2.5, in a less optimized build | A copy with two senders reaches the rate, and holds. **The cost stays** |
+| `a-lost-file-is-not-put-back-from-its-sound-local-copy` (KN19) | The local tier is gone | **That promise is withdrawn,** as the changelog says |
+| KN44's, KN64's and AX9's | Two stated limits, and a client that never hangs up | As on 0.3 |
+| `a-full-disk-empties-the-collectors-queue` (MS1) | The Collector's own fault (KN13). `a-collector-stopped-as-it-starts-loses-its-queue`, which is a race, held this time | As on 0.3 |
+| Three on the loader's copies (E3, and two of FI3) | It stores them again, so as to lose no equal file (KN23) | As on 0.3 |
+| Six on the Collector's reading of files (CL5, CL6, E14) | The supplied Collector reads no files | As on 0.3 |
+| OP7, OP10, OP15, KN22, LG1, and the four of RC12 to RC14 | They need release 0.1 or e3ae1b8, which were not built | Not run |
+
+So with the two fixes and the four copies, 452 have held, and 23 have not. NU12's holds without checking anything, since the guide no longer has the step that it tries.
+
+**A second run,** on 099dfb6f with debug assertions and the four copies, ran out of time: 444 held, all 15 of VA1 to VA15 among them, and 27 were not finished. Four did not hold:
+
+- `a-second-sync-into-a-recovered-copy-is-lost` (RC2) broke. The node refused the store, but did not exit with 1. That is [a race at exit](bugs/KN130-a-node-aborts-as-it-exits.md), which 0.3 has too, and it is open.
+- `a-collector-stopped-as-it-starts-loses-its-queue` broke, as on 0.3.
+- KN19's and KN22's failed in their set-up, as above.
+
+**The sweeps** ran on new seeds. Their oracles did not know that a node parses the body of a log without a level, as 0.3 does too, so the copies send `Stratum-Parse: off`.
+
+| sweep | build | outcome |
+|---|---|---|
+| Counts against DuckDB, seed 123891. The copy also knows a `step_ms` of null, and durations above 7,000 s | 2fa7db6f | 2,450 answers, none wrong |
+| The same with live rows, and with 40 questions that recur as the data changes, seed 240636 | 2fa7db6f | 3,189 answers, none wrong. Of those that were explained, 49 used a standing result |
+| The same with 1.5 million dense rows, whose timelines are damaged too, seed 414074 | 2fa7db6f | 4,796 answers, none wrong. Of those that were explained, 44 counted edges from timelines |
+| Random statements against DuckDB, seed 327110 | 2fa7db6f | **Unchanged, 24 of 5,000 differed.** With that header none did, and 13 were skipped |
+| SQL's forms against PostgreSQL | 2fa7db6f | **Unchanged, 2 of 231,562 differed,** by a field that was parsed from a body. With that header, their part and the filters agree, on 30772837 |
+| Ten copies of a running store, each restored twice, seed 515765 | 2fa7db6f | Held |
+| Four nodes under 21 faults, seed 611438 | 30772837 | Held, with 92,746 records |
+| 120 histories of the loader, seed 700007 | 30772837 | No line was lost. **36 doubled lines** (KN23), and the same 36 do on 0.3. In 19 of them the lines have times in whole seconds, though the known issues spoke only of files without times. They now say so |
+
+The model of retries, without masking, held again on 100,000 seeds on 099dfb6f.
+
 ## As a new user
 On 3207f60, from a fresh clone whose dependencies were already compiled. `make demo` printed its link after 50 s, once built. In Chromium, "Find the cause" offered both spikes, and named release 2.4.1 of `payments` for the first.
 `stratum suspects` named that too, and `ledger-db` for the second.

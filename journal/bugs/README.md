@@ -14,6 +14,7 @@ Found on release 0.3, or while its bugs were fixed. VA are of kinds that people 
 
 | | bug | state |
 |---|---|---|
+| [KN130](KN130-a-node-aborts-as-it-exits.md) | A node can abort as it exits | open; release 0.3 has it too |
 | [KN129](fixed/N-masking-misses-some-notations.md) | Masking missed three notations | fixed |
 | [N](fixed/N-a-flush-of-many-words-passes-the-memory.md) | A flush of many distinct words takes an ingester past its memory | fixed; caused by a speed-up |
 | [KN103](fixed/KN103-a-frozen-restore-harms-the-store.md) | A frozen restore can leave the catalog unusable | fixed |
