@@ -208,6 +208,7 @@ These eight, in order, explain why Stratum has its shape.
 | [bugs/](bugs/README.md), [cost-of-fixes.md](cost-of-fixes.md), [outside-checks.md](outside-checks.md) | one file for each bug, with the fixed ones in [a folder of their own](bugs/fixed/); what the fixes cost; the runs against the promises |
 | [thresholds.md](thresholds.md), [changed-tests-since-0.2.md](changed-tests-since-0.2.md), [testing-since-0.2.md](testing-since-0.2.md) | reaching the code for large data in small tests; a second reading of changed tests; what was run against the fixes |
 | [lasting-pairs.md](lasting-pairs.md), [backups-and-late-writes.md](backups-and-late-writes.md) | two redesigns that testing forced: an id window that changes no outcome; whole backups, and harmless late writes |
+| [testing-since-0.3.md](testing-since-0.3.md) | each promise and what checks it; every run under faults since release 0.3, and every failure |
 | [testing-one-rule.md](testing-one-rule.md) | senders that know which events are new, against the one rule for retries and release 0.3; a second reading of its tests |
 | [memory-runs.md](memory-runs.md) | crowds, large queries and poisoned stores against the bounds on memory |
 | [lab-runs.md](lab-runs.md) | the checker's runs after those fixes, and why some failed |

@@ -19,4 +19,4 @@ The next `clear()` panics on the same lock. That ended the task which empties th
 It would be better to hide failed writes from foyer, since every read is verified anyway. Its `IoEngine` cannot be implemented from outside, because the types in its signatures are private. Reserving the files' space would take all of `--cache-size` at the start, and would not help against `EIO`.
 
 ## Still open
-Soon after that panic the node caches in memory only, until it is restarted.
+Soon after that panic the node caches in memory only, until it is restarted. A failed write can also end the flusher by another panic, which leaves the lock sound and the erasure working. Two later runs of the checker showed that.

@@ -1,0 +1,96 @@
+# Testing the promises since release 0.3
+
+The promises were listed, and checked under load and faults, by a tester who wrote none of the server but the one fix below. Every run is here, with every failure. All figures are measured.
+
+**No run lost a record or gave a wrong answer.** The only doubles were the documented ones, of logs without an identity and of masked records after the loss of the manifest, and those of [KN128](#the-recordings) on builds that still had it. One new bug was found: [purges that were never erased](bugs/N-a-full-cache-disk-stops-erasure.md).
+The checker dealt 907 faults, where 1,000 were planned. Five of its 13 runs failed: one for that bug, one by a mistake of its judge, and three for lateness on full cores. All three recordings failed as they were first judged.
+
+## The promises, and what checks them
+
+There are two checks under faults. [The fault checker](../docs/checker.md) is part of the project. The *recorder* is an outside check, written from the manual alone: six nodes take writes and queries from several tenants through about 60 faults, and a judge holds every exchange against each promise.
+The last column is what neither of them checks. Much of that has end-to-end tests without faults.
+
+| promise | the checker | the recorder | neither |
+|---|---|---|---|
+| An acknowledged record is stored once, and a request is atomic | Yes | Yes | Syslog, `stratum ingest`, the Collector and a store in a folder |
+| [The one rule for retries](../docs/deduplication.md#the-rule): whole, regrouped, cut and late retries; new events that look like retries; what the reply counts | Yes, also without an id window | Yes, also after both copies of the ids are lost | Records without a time whose ids are lost. The window of 12 hours in real time |
+| A query is fresh, or says that it is stale | Yes | Yes | The default limit of 45 s |
+| A query reads one snapshot, and is exact from scans, rollups, summaries, the window and standing results | Yes | Yes, with panels that recur | Timelines, whose use neither demands |
+| Homes: a file or a recurring query is served by its node, or by another if that one fails | The answers, while homes are killed, paused and cut off | The same | That the home did the work |
+| The scheduler and admission: an overloaded node gives a 429 or a 504, and no partial answer | The statuses | The statuses and deadlines, under a flood and a crowd of 200. Half of the LogQL is sent as background | That people go first, the tenth that each class is assured, and equal shares. [Another test](testing-priorities.md) tried the order without faults |
+| Writes are refused, and never dropped | Yes | Yes | The rate under overload, in these runs. That quiet services come last |
+| [Loki's queries](../docs/loki.md) | No | New: sums of `count_over_time`, lines and a label's values, held between what was acknowledged and what was sent | Parsers, `unwrap`, operators, `series` and the `index/` routes |
+| [Masking](../docs/masking.md): from the reply to a change on, nothing is acknowledged unmasked; twins stay two; retries and purges hold across changes | No | New: cards, a key and a pattern, by OTLP, lines, bulk and Loki's route. The setting changes about every 15 s. The tenant's objects and the nodes' logs are searched for secrets | Notations, syslog, the caches and backups. Compressed indexes are searched only as bytes |
+| [A mute](../docs/retention.md#muting-a-service) rejects only its own logs, counts them, and a later retry stores them | No | New. That a mute is in force is demanded only while no fault is near | That answers say so |
+| Purges, and retention rules | Both | Purges | Sweeps of documents and alerts |
+| Every window of an alert rule is evaluated and delivered, and saved documents are not lost | Yes | Yes | Alertmanager, and edits of rules |
+| A backup is one snapshot, and knows its retries | Yes | Yes | A backup in a bucket |
+| No accident destroys data, and `stratum recover` keeps every record once | The accidents | Both | An accident that outlasts the grace |
+| Tenants stay apart | Yes, with limited keys | Yes | Sign-on, TLS, and what the audit trail holds |
+| Failover within its limits, and a node within `--memory` | Memory | Both, but the limit for a leader that loses the bucket was not judged | The scenarios `failover`, `sickness`, `storms`, `overload` and `soak` were not run |
+| The brief's rates and waits | No | No | They are [the benchmarks'](../docs/benchmarks.md) |
+
+## The checker's runs
+
+Each seed was run once. Three to five runs shared nine cores, which were mostly full, so a run took up to twice as long as [it used to](lab-runs.md#what-a-run-needs).
+
+| build | seed | flags | faults | acked records | answers | result |
+|---|---|---|--:|--:|--:|---|
+| 2fa7db6f | 83101 | | 90 | 12.9M | 7,597 | passed |
+| 2fa7db6f | 83102 | `--removals --alerts --shippers --backups` | 90 | 15.0M | 10,163 | **failed** `Erased` and `DamageNamed` |
+| 2fa7db6f | 83103 | `--scenario accidents --id-window 0s` | 70 | 14.1M | 6,940 | passed |
+| 30772837 | 83104 | `--scenario oddities --rate 1500` | 87 | 1.8M | 11,304 | passed |
+| 30772837 | 83105 | the same | 90 | 1.9M | 11,435 | passed |
+| 30772837 | 83106 | `--id-shards 3 --shippers` | 56 | 8.1M | 7,203 | **failed** `Recovers` and `DamageNamed` |
+| 30772837 | 83107 | `--scenario accidents` | 50 | 8.6M | 4,967 | **failed** `Recovers` |
+| 30772837 | 83108 | `--removals --id-window 0s` | 66 | 10.9M | 7,187 | **failed** `DamageNamed` |
+| 30772837 | 83109 | `--scenario shuffles` | 68 | 7.7M | 9,269 | **failed** `HonestCause` |
+| 30772837 | 83110 | `--alerts` | 64 | 9.2M | 8,603 | passed |
+| d4f10fef | 83115 | `--removals --rate 6000 --kinds full-cache,store-errors,kill-leader` | 71 | 2.5M | 5,297 | passed |
+| d4f10fef | 83116 | `--scenario oddities --rate 1500` | 53 | 1.2M | 7,173 | passed |
+| d4f10fef | 83117 | the same | 52 | 1.2M | 7,273 | passed |
+
+Seeds 83111 to 83114, on d4f10fef, were stopped after two minutes, since their cores belonged to another test. They count as vacuous, and their 25 faults are not counted.
+
+- **`Erased`** is [a bug of the product](bugs/N-a-full-cache-disk-stops-erasure.md), which release 0.3 has too. It is fixed in d4f10fef. Its unit test was seen to fail. Seed 83115 then filled a cache's disk 24 times, and all 189 purges were erased. That run stopped foyer's flusher twice, but did not poison its lock, so only the unit test shows the fix.
+- **`DamageNamed`** failed because counts timed out, or were refused as busy, while a file was damaged. In the slow-query log that was read, queries of about 100 ms of CPU had waited 1 to 4 s for a core. The checker [says](../docs/checker.md) that it fails so without an idle core. Whether the new scheduler makes that likelier, by having scans give way, was not measured.
+- **`Recovers`** failed in two separate clusters during the same 90 s, while I had put them and seed 83108 on cores that a second test was using too. One query there took 125 ms to get 2 ms of CPU. Nearly all queries failed on every node, and both clusters served again once their load stopped, and passed the last audit. So the cause is very likely starvation, but that is not proven.
+- **`HonestCause`** is [the judge's known mistake](lab-runs.md#the-last-fixes). A node that had been cut off from the leader for 15.9 s refused four queries over Flight, as it should after 15 s.
+
+In seeds 83101 and 83102, two indexes each were set aside for a week, after several restarts and kills of the compactors. That only costs their merging. I did not find out whether the kills alone explain it.
+
+## The recordings
+
+Each offered 25,000 records a second. An even seed has an id window of 35 s, three shards of ids and the window in memory. The last column is the verdict of the recorder [as it was changed](#changes-to-the-recorder).
+
+| build | seed | acked records | queries | faults | result |
+|---|---|--:|--:|--:|---|
+| 2fa7db6f, lightly optimized | 8300 | 0.4M | 3,692 | 11 | A rehearsal of the new clients. It **failed** by three mistakes of the recorder's |
+| 2fa7db6f | 8301 | 9.2M | 17,294 | 60 | **Failed:** KN128 doubled 5 batches, or undid their purge |
+| 30772837 | 8302 | 9.4M | 15,502 | 60 | **Failed:** the same, for 17 batches |
+| d4f10fef | 8304 | 10.0M | 16,944 | 60 | Every promise that it exercised held. It **failed** before the judge's last change |
+
+Neither of the first two builds had the fix of KN128. One service in five had a name that the pattern matches, and a second copy of its records was stored under the setting of that later time, so at times with its secrets.
+In both runs, my client also failed on the header that counts Loki's rejected entries, and so did not record those writes. Without that service and those writes, every promise of masking and muting held, over 230,000 rows that were read and 72 changes of the setting.
+Seed 8304 had the fix, and that service's retries held in 626 checks. But its recovery lost `cluster/` with `catalog/`, and so the secret of masked hashes. As [the manual says](../docs/masking.md#limits), retries across that loss were stored again: 389 findings of batches that were doubled, or came back after a purge.
+No recording judged the limit of 4 s for a leader that loses the bucket, and the even ones did not judge the limits in a full bucket. The judge calls them vacuous for that. No odd seed was run after the fix of KN128.
+As always, a retried line without an identity was stored again, and so was a lone log that two pieces shared.
+
+## Changes to the recorder
+
+The unchanged judge fails seed 8301 by the first four rows of this table. The last three were added after seeds 8302 and 8304 had failed by them. None of the changes excuses a lost or doubled record.
+
+| the judge demanded | why that is wrong | what it demands now |
+|---|---|---|
+| That a row from Loki's route has only the attributes that were sent | [Two are added](../docs/loki.md#lines-and-labels) since level 3 | Those two, with their exact values |
+| That a backup's count is the sum of its own tenants | [It left out the audit trail](bugs/fixed/TQ1-the-judge-leaves-out-the-trail.md) | The same, with the trail |
+| That `stratum recover` exits with 0 | After a crash of every node, [3 is right](bugs/KN32-a-recovery-doubles-a-killed-ingesters-upload.md#the-exit-code-under-load) | A 3 only if it names unconfirmed uploads and no other doubt, and a request without an identity had gone unacknowledged |
+| That a backup passes `stratum verify` | A rollup that the store has lost [is left out](../docs/backup.md#running-it) | That it names just what the backup had named as left out |
+| That no alert names a tenant without rules | A node that cannot list the rules [says so](../docs/alerts.md#when-a-rule-cannot-be-evaluated) | That alert only after 20 s without the bucket. No run needed this |
+| That a retry under a key is never counted as rejected | Once its ids were lost, 66 purged records of one were [counted so](../docs/deduplication.md#what-the-reply-says) | At most its purged records, and only after that loss |
+| That a backup's snapshot is one of the store's | While no node leads, it [commits what was undecided](../docs/backup.md#running-it). One had 17 blocks that had not been acknowledged | Such writes only if the store never gave that number, and they were in doubt while it stood still |
+| That a backup fails only for a fault of the bucket | A store that was recovered without `cluster/` and `catalog/` [counts as another](../docs/backup.md#running-it) | That refusal only after such a recovery |
+
+The rejections of cut retries after a loss of ids, which failed earlier recordings, did not recur.
+
+The judge has a test that plants violations in a history. On that of seed 8301 it found 80 of 81, among them all 11 for masking, muting and LogQL. The other plants a failure of `stratum verify`, which had failed there already. That test was run before the last three changes.
