@@ -93,4 +93,4 @@ The unchanged judge fails seed 8301 by the first four rows of this table. The la
 
 The rejections of cut retries after a loss of ids, which failed earlier recordings, did not recur.
 
-The judge has a test that plants violations in a history. On that of seed 8301 it found 80 of 81, among them all 11 for masking, muting and LogQL. The other plants a failure of `stratum verify`, which had failed there already. That test was run before the last three changes.
+The judge has a test that plants violations in a history. With all these changes it found all 81 in that of seed 8304, of which 11 are of masking, muting and LogQL. An earlier run, on seed 8301, missed one: it plants a failure of `stratum verify`, which had failed there already.
