@@ -106,10 +106,8 @@ impl Batcher {
             let traced = members.iter().find(|member| !member.span.is_disabled());
             let flush = || stratum_telemetry::span!("flush", requests = members.len());
             let span = traced.map_or(Span::none(), |member| member.span.in_scope(flush));
-            let parts = members.iter().flat_map(|it| &it.request.parts);
-            let (flusher, rows) = (&batcher.flusher, parts.map(Rows::len).sum());
-            let flush = flusher.flush(&tenant, members).instrument(span);
-            flusher.in_flight.track(&tenant, rows, flush).await;
+            let flush = batcher.flusher.flush_in_flight(&tenant, members);
+            flush.instrument(span).await;
         });
         OpenBatch {
             members,

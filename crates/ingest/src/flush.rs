@@ -45,7 +45,7 @@ use std::{
 use futures::future::{Either, OptionFuture};
 use stratum_catalog::{CarriedFile, Catalog, CommitOutcome, Holder, JudgedBy, Revision};
 use stratum_dedup::{Findings, HOLD_LIFETIME_MAX, IdKind, Identity, Ids, Known, Selection};
-use stratum_format::EncodedFile;
+use stratum_format::{EncodedFile, Rows};
 use stratum_model::{Entry, Kind, ObjectName, Signal, Tenant};
 use stratum_store::Store;
 use stratum_telemetry::span;
@@ -60,7 +60,7 @@ use crate::{
     copies::Promise,
     cpu_pool::CpuPool,
     duplicates::Duplicates,
-    in_flight::{InFlight, Load},
+    in_flight::{InFlight, Load, Share, Unanswered},
     intake::{Request, too_many_ids},
     pressure::Pressure,
     purged_ids::PurgedIds,
@@ -95,6 +95,8 @@ pub(crate) struct Member {
     pub promise: Promise,
     /// None, unless the request is traced.
     pub span: Span,
+    /// Its rows count as in flight for as long as this is held.
+    pub unanswered: Option<Share>,
 }
 
 pub(crate) struct Flusher {
@@ -155,6 +157,18 @@ impl Flusher {
         } else {
             Ok(())
         }
+    }
+
+    /// As [`Self::flush`]. Each member counts against its tenant's room until it is answered.
+    pub async fn flush_in_flight(&self, tenant: &Tenant, mut batch: Vec<Member>) {
+        let rows = Unanswered::default();
+        for member in &mut batch {
+            member.unanswered = Some(rows.add(member.request.parts.iter().map(Rows::len).sum()));
+        }
+        (self
+            .in_flight
+            .track(tenant, rows, self.flush(tenant, batch)))
+        .await;
     }
 
     /// Answers every member.

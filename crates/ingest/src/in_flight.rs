@@ -7,8 +7,17 @@
 //!
 //! Retries may wait far longer, for their stored rows to be read. They do not count against that limit, and
 //! have a share of the memory instead. So a flood of them drains as fast as the bucket is read, beside new writes.
+//! Nor do the other requests of such a retry's batch count, once they have their answers.
 
-use std::{collections::HashMap, pin::pin, time::Duration};
+use std::{
+    collections::HashMap,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use stratum_model::Tenant;
@@ -41,6 +50,30 @@ pub(crate) struct Load {
     pub bytes: usize,
 }
 
+/// The rows of one flush whose requests have no answer yet.
+#[derive(Clone, Default)]
+pub(crate) struct Unanswered(Arc<AtomicUsize>);
+
+/// Counts among those until it is dropped.
+pub(crate) struct Share(Unanswered, usize);
+
+impl Unanswered {
+    pub fn add(&self, rows: usize) -> Share {
+        self.0.fetch_add(rows, Relaxed);
+        Share(self.clone(), rows)
+    }
+
+    fn rows(&self) -> usize {
+        self.0.load(Relaxed)
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.0.0.fetch_sub(self.1, Relaxed);
+    }
+}
+
 /// Counts among a tenant's [`Flushes::reading`] until it is dropped.
 struct SlowRead<'a>(&'a InFlight, &'a Tenant, Load);
 
@@ -56,7 +89,7 @@ impl Drop for SlowRead<'_> {
 
 struct Flushes {
     /// When each began and its rows, oldest first.
-    running: Vec<(Instant, usize)>,
+    running: Vec<(Instant, Unanswered)>,
     /// A sum that decays over [`WAIT_TARGET`], and when it was last added to.
     finished_rows: (f64, Instant),
     last_slow: Option<Instant>,
@@ -98,19 +131,27 @@ impl InFlight {
         Some(read.await)
     }
 
-    /// Counts a `flush` of so many `rows`, which must be run to its end.
-    pub async fn track(&self, tenant: &Tenant, rows: usize, flush: impl Future<Output = ()>) {
-        let own = (Instant::now(), rows);
-        self.with(tenant, |it| it.running.push(own));
+    /// Counts a `flush` of these `unanswered` rows, which must be run to its end.
+    pub async fn track(
+        &self,
+        tenant: &Tenant,
+        unanswered: Unanswered,
+        flush: impl Future<Output = ()>,
+    ) {
+        let (began, rows) = (Instant::now(), unanswered.rows());
+        self.with(tenant, |it| it.running.push((began, unanswered.clone())));
         flush.await;
         self.with(tenant, |it| {
-            let place = it.running.iter().position(|it| *it == own);
+            let place = it
+                .running
+                .iter()
+                .position(|it| Arc::ptr_eq(&it.1.0, &unanswered.0));
             it.running.remove(place.expect("it was pushed"));
             it.finished_rows = (it.finished_rows() + rows as f64, Instant::now());
-            if is_large_and_long(&own) {
+            if is_large_and_long(began, rows) {
                 it.last_long = Some(Instant::now());
             }
-            if own.0.elapsed() >= WAIT_TARGET {
+            if began.elapsed() >= WAIT_TARGET {
                 it.last_slow = Some(Instant::now());
             }
         });
@@ -120,7 +161,10 @@ impl InFlight {
     pub fn has_long_flushes(&self, tenant: &Tenant) -> bool {
         self.with(tenant, |it| {
             it.last_long.is_some_and(|it| it.elapsed() < LONG_SPELL)
-                || it.running.iter().any(is_large_and_long)
+                || it
+                    .running
+                    .iter()
+                    .any(|it| is_large_and_long(it.0, it.1.rows()))
         })
     }
 
@@ -131,7 +175,7 @@ impl InFlight {
                 .first()
                 .is_some_and(|it| it.0.elapsed() >= WAIT_TARGET)
                 || it.last_slow.is_some_and(|it| it.elapsed() < SLOW_SPELL);
-            let rows = || it.running.iter().map(|it| it.1).sum::<usize>();
+            let rows = || it.running.iter().map(|it| it.1.rows()).sum::<usize>();
             is_slow && rows() > ROWS_MIN.max(it.finished_rows() as usize) + it.reading.rows
         })
     }
@@ -152,8 +196,8 @@ impl InFlight {
     }
 }
 
-fn is_large_and_long((began, rows): &(Instant, usize)) -> bool {
-    *rows >= LARGE_ROWS_MIN && began.elapsed() >= LONG_FLUSH
+fn is_large_and_long(began: Instant, rows: usize) -> bool {
+    rows >= LARGE_ROWS_MIN && began.elapsed() >= LONG_FLUSH
 }
 
 impl Flushes {
@@ -186,7 +230,9 @@ mod tests {
                         let _turn = shared.1.lock().await;
                         sleep(Duration::from_millis(commit_millis)).await;
                     };
-                    shared.0.track(&Tenant::default(), 50_000, commit).await;
+                    let rows = Unanswered::default();
+                    let _share = rows.add(50_000);
+                    shared.0.track(&Tenant::default(), rows, commit).await;
                     (batch >= 600).then(|| began.elapsed().as_secs())
                 });
             }
@@ -210,7 +256,9 @@ mod tests {
     async fn retries_that_wait_for_stored_rows_keep_no_new_write_out() {
         let (in_flight, tenant, rows) = (InFlight::new(0), Tenant::default(), 2 * ROWS_MIN);
         let wait = || in_flight.wait_for_read(&tenant, Load { rows, bytes: 1 }, sleep(SLOW_SPELL));
-        let retries = in_flight.track(&tenant, rows, async { wait().await.unwrap() });
+        let unanswered = Unanswered::default();
+        let _share = unanswered.add(rows);
+        let retries = in_flight.track(&tenant, unanswered, async { wait().await.unwrap() });
         let others = async {
             sleep(2 * WAIT_TARGET).await;
             assert!(!in_flight.is_full(&tenant));

@@ -410,6 +410,7 @@ impl Ingester {
                     request,
                     promise,
                     span: Span::current(),
+                    unanswered: None,
                 },
             ),
             None => {

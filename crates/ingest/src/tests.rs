@@ -144,16 +144,7 @@ impl Cluster {
         let memory = Budget::new(16 << 20, 0).admit(&Tenant::default()).unwrap();
         let mut intake = Intake::new(Signal::Logs, clock, identity, memory);
         decode(&mut intake);
-        let request = intake.finish(&Tenant::default(), 0).unwrap();
-        let (reply, promise) = Arc::<Copies>::default().enter(&request);
-        (
-            Member {
-                span: tracing::Span::none(),
-                request,
-                promise: promise.unwrap(),
-            },
-            reply,
-        )
+        Member::entered(intake.finish(&Tenant::default(), 0).unwrap())
     }
 
     /// Files and rows.
@@ -165,6 +156,19 @@ impl Cluster {
             .unwrap()
             .totals(&Tenant::default());
         (totals.files, totals.rows)
+    }
+}
+
+impl Member {
+    fn entered(request: intake::Request) -> (Self, PendingAnswer) {
+        let (reply, promise) = Arc::<Copies>::default().enter(&request);
+        let member = Self {
+            span: tracing::Span::none(),
+            request,
+            promise: promise.unwrap(),
+            unanswered: None,
+        };
+        (member, reply)
     }
 }
 

@@ -166,3 +166,40 @@ async fn a_line_that_is_found_under_its_own_service_needs_no_file_of_another() {
         assert_eq!(ack.known_rows(), known_rows);
     }
 }
+
+#[tokio::test]
+async fn a_slow_retry_keeps_no_write_out_by_the_acknowledged_rows_of_its_batch() {
+    let cluster = Cluster::new().await;
+    let config = Config {
+        memory_bytes: 2 << 30,
+        ..config(NEVER)
+    };
+    let store = Store::from_object_store(cluster.bucket.clone());
+    let (tenant, old) = (Tenant::default(), [cluster.now]);
+    write(&cluster.ingester(Duration::ZERO), "old", &old)
+        .await
+        .unwrap();
+    (cluster.bucket).fail_under(Some(("", Fault::DelayRead(NEVER))));
+
+    let ingester = Ingester::new(cluster.catalog.clone(), store, config);
+    let many = Vec::from_iter((1..=210_000).map(|it| cluster.now - 2 * it));
+    let members = [&old[..], &many].map(|times| {
+        let body = if times.len() == 1 { "old" } else { "new" };
+        let identity = IdentityBuilder::new(&tenant, Signal::Logs, None);
+        let (clock, memory) = (cluster.catalog.clock(), ingester.admit(&tenant));
+        let mut intake = Intake::new(Signal::Logs, clock.unwrap(), identity, memory.unwrap());
+        (times.iter()).for_each(|&time| push(&mut intake, body, time).unwrap());
+        Member::entered(intake.finish(&tenant, 0).unwrap())
+    });
+    let [(retry, _retry_reply), (new, reply)] = members;
+    let flusher = &ingester.batcher.flusher;
+    let is_open = async {
+        reply.wait().await.unwrap();
+        sleep(Duration::from_secs(4)).await;
+        flusher.check_room(&tenant)
+    };
+    tokio::select! {
+        room = is_open => assert_eq!(room, Ok(())),
+        () = flusher.flush_in_flight(&tenant, vec![retry, new]) => panic!("the retry was answered"),
+    }
+}
