@@ -50,7 +50,3 @@ or by a recovery. Its files must be those of one version, by the oracle, and its
 Of 40 seeds, 23 had a run of several rounds, 19 a killed restore, and 18 a restore that had files to delete.
 
 `accidents::backups` does the same with real nodes, from a folder to S3 and back, and sends every request again.
-
-## A store without a leader
-
-- If no node leads the store, the backup completes any commits that the last leader left undecided, as the next leader would. That adds four seconds. So the backup has every acknowledged record even if all but `data/` has just been put back from an older copy.

@@ -12,7 +12,7 @@ The manual had 36 pages and 73,000 words. Each fix had added a sentence where it
 | One page of limits for everything | A reader who sets up syslog would never open it. Not tried |
 | **The task and the promise first, each limit on the page of its subject, and mechanisms in the journal** | Chosen. [The known issues](../docs/known-issues.md) only point to the limits, and all that concerns older data is in [one section](../docs/upgrading.md#data-from-earlier-releases) |
 
-The test for a sentence was whether a user can act on it, or be misled without it. Those that failed were moved here nearly word for word, mostly under headings that end in "as built". Commit 2fa7db6f has the pages as they were.
+The test for a sentence was whether a user can act on it, or be misled without it. Those that failed were moved here nearly word for word, mostly under headings that end in "as built". Commit 2fa7db6f has the pages as they were. The test was misapplied at least once: what a backup does without a leader read as a mechanism, but was a promise on which an outside check rested, and was put back.
 
 ## The wrong guess
 
