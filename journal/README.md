@@ -193,6 +193,7 @@ These eight, in order, explain why Stratum has its shape.
 | [last-tuning.md](last-tuning.md) | sharing the places of the slowest spans among files; ways of keeping scans off a core, none of which was kept |
 | [true-rate.md](true-rate.md), [benchmark-runs.md](benchmark-runs.md) | the benchmark at 1.9M records a second, and where the time goes; earlier runs of the smaller ones |
 | [real-machines.md](real-machines.md) | the true rate with real ingest, over a real network |
+| [half-an-hour.md](half-an-hour.md) | that rate for 30 minutes, in a storm, and with twice the query nodes: what broke at the turn of the hour |
 | [benchmark.md](benchmark.md), [lifelike-benchmarks.md](lifelike-benchmarks.md), [synthesised-past.md](synthesised-past.md), [s3-stand-in.md](s3-stand-in.md), [clickhouse.md](clickhouse.md) | how speed is measured |
 | [side-by-side.md](side-by-side.md), [sizing-runs.md](sizing-runs.md) | release 0.2 beside 0.1, ClickHouse and the first version; the runs behind the month's bill |
 | [baseline.md](baseline.md) | the first version, against which gains are measured |

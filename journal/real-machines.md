@@ -148,12 +148,6 @@ Those are the server's times for all kinds together, and so are kinder than the 
 **For a run of half an hour** the bucket cannot be in memory: it reached 240 GB in six minutes, since replaced files stay for 150 s and the rest for good. That is over 700 GB in 30 minutes (computed), which needs about 64 shards of 16 GiB, or a retention of a few minutes.
 The cluster was held for eleven minutes, and took 47 core-hours.
 
-## The sixth run: half an hour, a lost zone, and twice the crowd
+## Later runs
 
-**The questions,** written before it. One machine can answer none of them, since it cannot write at the full rate.
-
-1. Do the targets for queries and acks hold for 30 minutes at 1.9M records a second, with 200 people, 200 dashboards and 3,000 alert rules? Are memory, the backlog, the catalog and the registrars' uploads level at the end?
-2. Do people get a p99 of 1 s when ingest then triples, and a third of every role is destroyed?
-3. Do twice the query nodes serve twice the crowd?
-
-One small machine is asked first whether a shard of the bucket can use its disk, since that decides the size of the cluster.
+[Half an hour at the full rate](half-an-hour.md) has those. It also shows that the thin month of the third to fifth runs had no summaries, so their counts cost too much.

@@ -14,6 +14,9 @@ Found on release 0.3, or while its bugs were fixed. VA are of kinds that people 
 
 | | bug | state |
 |---|---|---|
+| [KN133](KN133-registrars-read-more-each-minute.md) | At the full rate the registrars read more each minute | open |
+| [KN132](KN132-wide-retries-are-never-acknowledged.md) | Hundreds of wide retries are never acknowledged | open |
+| [KN131](KN131-a-dense-hour-is-cut-into-tiny-files.md) | The end of a dense hour makes tens of thousands of tiny files | open |
 | [KN130](KN130-a-node-aborts-as-it-exits.md) | A node can abort as it exits | open; release 0.3 has it too |
 | [KN129](fixed/N-masking-misses-some-notations.md) | Masking missed three notations | fixed |
 | [N](fixed/N-a-flush-of-many-words-passes-the-memory.md) | A flush of many distinct words takes an ingester past its memory | fixed; caused by a speed-up |
