@@ -24,6 +24,7 @@ Places and marks are derived from other ids, and are derived in each form. An ad
 **Races.** A sealed try and an unsealed one do not conflict at the registrars. They need not: no unsealed commit is applied after the change, and a registrar answers only once it has applied the version that the asker knows.
 
 **The secret** is in the cluster manifest. At first it was only derived from the nodes' secret there. But the manual tells admins how to change that one, which then doubled retries and undid purges. It is still derived, so that nodes which raise the format at once agree, and is then written down. One in the catalog's head would have been simpler to draw, but the head is copied to `data/commits/`, beside the files that people hand to other engines. One outside the bucket would be safer, and would be the first state that a backup does not have. It was not built.
+If both copies of the manifest are lost, so is the secret. A recovery at first drew a new one in silence, and a test then got 20 of 40 purged logs back with a retry. Nothing can bring the secret back but a backup, so the recovery now stops and asks for one, and with `--keep-all` exits with 3.
 
 ## What the tests found
 

@@ -72,6 +72,10 @@ use crate::{
 const CLOCK_WAIT_MAX: Duration = Duration::from_secs(3);
 /// How far versions must be ahead of the time to skip by chance, and how far they then skip at most.
 const SKIPS: Range<u64> = 60_000_000..1 << 40;
+const MASKING_SECRET_LOST: &str = "more than its catalog is lost: both copies of cluster/charter.json are gone, \
+    and with them the secret of masking. Without it, a tenant that has masked would have its retries stored \
+    twice, and its purged records back. Nothing has been changed. Put that object back, from a backup or an \
+    earlier version, and run this again. Otherwise run it with --keep-all";
 
 /// Fails if a node leads the store.
 pub async fn recover(
@@ -107,6 +111,11 @@ pub(crate) async fn recover_in(
                 .last_commit
                 .is_sole_account_of(leadership.version_min)
             && in_doubt != InDoubt::KeepAll;
+        let has_lost_masking_secret =
+            manifest.is_none() && surviving.write_rules().has_ever_masked();
+        if has_lost_masking_secret && in_doubt != InDoubt::KeepAll {
+            return Err(CatalogError::Unusable(MASKING_SECRET_LOST.into()));
+        }
         let read_only = ReadOnly::of(files);
         surviving.open_files(read_only, in_doubt, progress).await?;
         let decision = decide(&surviving, read_only, in_doubt).await?;
@@ -134,6 +143,7 @@ pub(crate) async fn recover_in(
         }
         let mut rebuilt = Rebuilt::from(&surviving, context, files, level, decision).await?;
         rebuilt.recovery.has_new_settings = surviving.settings().is_none();
+        rebuilt.recovery.has_lost_masking_secret = has_lost_masking_secret;
         rebuilt.recovery.version = version;
         let now = bucket.now().await?;
         let state = rebuilt.state(&surviving, context, settings, level, now);

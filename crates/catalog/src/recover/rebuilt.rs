@@ -295,11 +295,7 @@ impl<'a> Rebuilt<'a> {
         let saved = surviving.checkpoints.iter().take(1).map(|it| &it.rules);
         let rules =
             RuleHistory::recovered(copies.map(|it| &it.rules).chain(saved), policy, version);
-        let copied = surviving.last_commit.copies.iter();
-        let saved = surviving.checkpoints.iter().take(1);
-        let write_rules = (copied.map(|it| &it.write_rules)).chain(saved.map(|it| &it.write_rules));
-        let write_rules = write_rules.max_by_key(|it| it.since);
-        let write_rules = write_rules.cloned().unwrap_or_default();
+        let write_rules = surviving.write_rules();
         self.recovery.masking_tenants = write_rules.masking_tenants();
         let mut state = leader::empty_state(context, now);
         for (entry, id) in live.iter().zip(0..) {

@@ -25,7 +25,7 @@ use crate::{
         drop_replaced_inputs, files_to_open, files_to_search,
     },
     settings::Settings,
-    state::{Level, Revision},
+    state::{Level, Revision, WriteRules},
 };
 
 const FILES_AT_ONCE_MAX: usize = 16;
@@ -307,6 +307,14 @@ impl SurvivingObjects {
 
     pub fn checkpoint_of_files(&self) -> Option<&Checkpoint> {
         (self.checkpoints.first()).filter(|_| !self.is_checkpoint_overruled)
+    }
+
+    /// The last of which there is a trace.
+    pub fn write_rules(&self) -> WriteRules {
+        let copied = self.last_commit.copies.iter().map(|it| &it.write_rules);
+        let saved = self.checkpoints.iter().take(1).map(|it| &it.write_rules);
+        let last = copied.chain(saved).max_by_key(|it| it.since);
+        last.cloned().unwrap_or_default()
     }
 
     /// It only grows within one catalog, so an old checkpoint's is safe. But a recovery that did not

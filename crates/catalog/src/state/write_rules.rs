@@ -60,6 +60,11 @@ impl WriteRules {
         self.tenants.iter().filter(masks).count()
     }
 
+    /// Whether any tenant's ids depend on the secret of masking.
+    pub fn has_ever_masked(&self) -> bool {
+        (self.tenants.iter()).any(|it| it.1.masking_since > Version(0))
+    }
+
     /// Makes it in this `version`. Returns false, and does nothing, if the rules would grow too large.
     pub fn change(&mut self, tenant: &Tenant, change: &RuleChange, version: Version) -> bool {
         let before = self.of(tenant);

@@ -90,6 +90,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         match recovery.warnings.is_empty()
             && recovery.lost_purges.is_empty()
             && recovery.unconfirmed.is_empty()
+            && !recovery.has_lost_masking_secret
         {
             true => ExitCode::SUCCESS,
             false => ExitCode::from(EXIT_IN_DOUBT),
@@ -149,6 +150,11 @@ fn report(recovery: &Recovery) {
         );
     } else if tenants > 0 {
         println!("The masking of {tenants} tenants is kept.");
+    }
+    if recovery.has_lost_masking_secret {
+        println!(
+            "The secret of masking is lost. If a tenant that has masked sends earlier records again, they are stored twice, and purged ones return. Drop such retries and keep `stratum ingest` from reloading files, or purge again afterwards."
+        );
     }
     if recovery.has_new_settings {
         println!(

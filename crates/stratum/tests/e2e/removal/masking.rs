@@ -417,11 +417,35 @@ async fn masking_outlasts_a_paused_node_a_new_leader_a_recovery_and_a_restore() 
 
     let restored = stratum_lab::cluster::Cluster::start(
         crate::bed::BINARY,
-        Store::folder(backup),
+        Store::folder(backup.clone()),
         [node("all")],
     );
     bed.cluster = restored.await.unwrap();
     check(&bed, 0, 3).await;
+
+    // The secret is only in the manifest, whose second copy is in catalog/.
+    let path = backup.join("cluster/charter.json");
+    let manifest = std::fs::read(&path).unwrap();
+    let lose_both_copies = async |bed: &mut Bed| {
+        bed.cluster.nodes[0].terminate().await.unwrap();
+        std::fs::remove_dir_all(backup.join("catalog")).unwrap();
+        std::fs::remove_file(&path).unwrap();
+    };
+    let check_recovery = |bed: &Bed, flags: &[&str], code| {
+        let mut command = bed.cluster.nodes[0].command("recover");
+        let output = command.args(flags).output().unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert_eq!(output.status.code(), Some(code), "{said}");
+        assert_eq!(said.contains("secret of masking"), code != 0, "{said}");
+    };
+    lose_both_copies(&mut bed).await;
+    check_recovery(&bed, &[], 1);
+    std::fs::write(&path, manifest).unwrap();
+    check_recovery(&bed, &[], 0);
+    bed.cluster.start_stopped().await.unwrap();
+    check(&bed, 0, 3).await;
+    lose_both_copies(&mut bed).await;
+    check_recovery(&bed, &["--keep-all"], 3);
 }
 
 #[tokio::test]
