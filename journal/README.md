@@ -223,4 +223,8 @@ These eight, in order, explain why Stratum has its shape.
 | [testing-writes-and-loki.md](testing-writes-and-loki.md) | an independent test of purges, backups, upgrades and Loki's routes, and a second reading of changed tests |
 | [testing-promises.md](testing-promises.md), [testing-alerts.md](testing-alerts.md), [testing-purges.md](testing-purges.md), [testing-queries.md](testing-queries.md), [testing-registrars.md](testing-registrars.md), [testing-sign-on.md](testing-sign-on.md), [testing-inputs.md](testing-inputs.md), [testing-loader.md](testing-loader.md), [testing-recovery.md](testing-recovery.md), [testing-search.md](testing-search.md), [testing-sql.md](testing-sql.md), [testing-upgrade.md](testing-upgrade.md), [testing-web.md](testing-web.md) | independent tests of release 0.2's changes: what was tried, and what broke |
 
+## What is still weakest
+
+[weakest.md](weakest.md) lists it, worst first.
+
 The prototypes that the design was first measured on are in commit 8ffcbfd.

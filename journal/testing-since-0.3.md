@@ -78,7 +78,7 @@ As always, a retried line without an identity was stored again, and so was a lon
 
 ## Changes to the recorder
 
-The unchanged judge fails seed 8301 by the first four rows of this table. The last three were added after seeds 8302 and 8304 had failed by them. None of the changes excuses a lost or doubled record.
+The unchanged judge fails seed 8301 by the first four rows of this table. The last three were added after seeds 8302 and 8304 had failed by them. None of the changes in this table excuses a lost or doubled record. But the new checks of masking excused those after a loss of the manifest, which [hid a fault](#a-second-reading-of-the-last-changes).
 
 | the judge demanded | why that is wrong | what it demands now |
 |---|---|---|
@@ -94,3 +94,28 @@ The unchanged judge fails seed 8301 by the first four rows of this table. The la
 The rejections of cut retries after a loss of ids, which failed earlier recordings, did not recur.
 
 The judge has a test that plants violations in a history. With all these changes it found all 81 in that of seed 8304, of which 11 are of masking, muting and LogQL. An earlier run, on seed 8301, missed one: it plants a failure of `stratum verify`, which had failed there already.
+
+## A second reading of the last changes
+
+Someone who had written none of them read the changed checks and the changes from 2fa7db6f to 7529dfd1, and then tried the latter on three nodes on loopback. All figures are measured on 7529dfd1, with debug assertions.
+
+**One fault was found: a recovery can undo a purge without saying so.** A tenant that masks purged 40 logs, and both `cluster/` and `catalog/` were deleted. `stratum recover` exited with 0, and did not mention that the secret of masking was lost. A retry then brought back 20 of the purged logs, and doubled all 40 others. Without masking, neither happened. The recorder's judge excuses this as a known gap, but the manual admitted only the doubles, and its page on recovery promised that purges hold. Since ba966a57 [such a recovery stops](masking.md#what-the-ids-are-made-from), and asks for the manifest.
+
+**The other changed checks hide nothing.**
+
+| checks | verdict |
+|---|---|
+| The judge's count of a backup's records, and its attributes of Loki's entries | They are as strict, since both still demand exact values |
+| Its six other changes | Each is looser, by a case that release 0.3 documents. The sentence on a backup without a leader had been dropped from the manual, and is back |
+| Seven outside scripts that were ported | They are as strict. One waits longer, for an alert that is documented to last up to six minutes |
+| The existing tests that changed | They are as strict, or follow a documented change: a key of masking matches at the end of a longer name, and a tenant's limit lets its quiet services in |
+
+| what was tried | result |
+|---|---|
+| Pages of the slowest, newest and oldest rows of 320 and 537 services, with terms, negations and limited keys. They were asked during and after merges, after late rows and purges, and while nodes were killed | All 3,753 answers equalled a record of what was sent. 1,035 queries used the summaries' places, and 990 of those read rows on other nodes |
+| The same, beside a node of release 0.3 until that was killed | All 3,222 answers were right, but only 102 queries used places. It was not shown that the old node was sent any |
+| Mutes on 98 requests of SQL, searches and Loki's API, under four keys | All 1,568 answers were right, and none named a mute to a key that may not see it. A first run lacked the notice on 4 joins, whose key saw no span, so that no log could have changed them. With a span they have it. A build from before the feature lacked 270 |
+| Two changes of the cluster's secret under masking, a killed node, a recovery and a restore, each followed by retries of up to 36 batches, half of them purged | Nothing was doubled or came back. An existing backup keeps the old secret, which the manual now says |
+| One flood and four quiet services, for 75 s at a limit of 200 kB/s | Each node took 202 kB/s. None of the 1,170 quiet requests was refused, and exactly what was acknowledged was stored |
+
+The bound on a flush's sentences, the erasure of a failed cache, the catalog's boundary file, the count of rows in flight and the web UI's changes were only read. No fault was found in them.
