@@ -187,6 +187,7 @@ These eight, in order, explain why Stratum has its shape.
 
 | files | subject |
 |---|---|
+| [final-numbers.md](final-numbers.md) | release 0.4's figures, beside 0.3, the first version and ClickHouse; why the storm's writes are slow; what got slower |
 | [where-the-time-goes.md](where-the-time-goes.md) | release 0.3 at full size, beside the hardware's limit; five flaws of the benchmark, mended |
 | [time-after-homes.md](time-after-homes.md) | the same table after homes, lists, timelines and standing results; what stands in the way of 500 ms |
 | [time-after-the-scheduler.md](time-after-the-scheduler.md) | the same after one scheduler, admission and cheaper GETs, in turn with the commit before them; a storm |
