@@ -4,7 +4,7 @@
 
 | question | answer |
 |---|---|
-| Do the targets hold for 30 minutes at 1.9M records a second, with 200 people, 200 dashboards and 3,000 alert rules? Is everything level? | **No.** Waits miss their targets from the start, and grow. Ingest [collapsed at the turn of the hour](#the-turn-of-the-hour). Nothing was lost, and no checked answer was wrong |
+| Do the targets hold for 30 minutes at 1.9M records a second, with 200 people, 200 dashboards and 3,000 alert rules? Is everything level? | **No.** Waits miss their targets from the start, and grow. Ingest [collapsed at the turn of the hour](#the-turn-of-the-hour). [With a fix](#the-half-hour-again-with-the-fix) it held, but queries took tens of seconds. Nothing was lost, and no checked answer was wrong |
 | Do people get a p99 of 1 s when ingest triples and a third of every role is destroyed? | **No.** A quarter of their queries failed, and [ingest did not recover](#the-storm) |
 | Do twice the query nodes serve twice the crowd? | [Yes, in the two minutes in which no machine was slow](#twice-the-nodes-and-twice-the-crowd) |
 
@@ -93,6 +93,28 @@ Our first guess was that the tunnel was full. But a round trip took 22 ms, and t
 
 Two minutes after the last new record, the store had settled from 33,768 files to 889. Yet 457 requests were still being sent again, and in the last minute that was watched no log request was acknowledged.
 The benchmark counts only once all is acknowledged, so **the writers were stopped, and a stub answered those requests with a 200.** The count then had to hold each of their records exactly once, and did. Their waits are understated.
+
+## The half hour again, with the fix
+
+Commit 7529dfd1, with the same commands and sizes, and the hour again ending with minute 22. Four writers, two catalog nodes and four query nodes were other machines.
+
+| minute | records/s | ack p50, p99 ms | one term: p50, p99 ms | rows: p50, p99 ms | panels: p50, p99 s | files | backlog |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 2 | 1.90M | 631, 1,177 | 131, 690 | 415, 1,796 | 0.5, 4 | 2,729 | 1,674 |
+| 5 | 1.90M | 659, 1,247 | 188, 1,196 | 799, 1,948 | 2.5, 8 | 3,822 | 2,092 |
+| 13 | 1.90M | 720, 1,592 | 259, 1,426 | 1,067, 4,298 | 4.9, 11 | 6,411 | 2,747 |
+| 15: PUTs are timing out | 1.93M | 827, 4,116 | 1,204, 6,504 | 2,536, 21,633 | 12.7, 6% fail | 7,195 | 3,025 |
+| 18 | 1.47M | 2,951, 23,757 | 4,658, 21,407 | 6,538, 25,785 | most fail | 8,172 | 3,298 |
+| 19 | 2.29M | 5,366, 33,150 | 7,231, over 1% fail | 8,136, over 1% fail | most fail | 9,782 | 4,731 |
+| 25: the hour has turned | 1.90M | 1,170, 2,658 | 2,539, 12,320 | 4,430, 22,080 | most fail | 21,512 | 6,462 |
+| 30 | 1.89M | 1,603, 4,117 | 5,083, 25,106 | 7,792, 57,137 | most fail | 28,757 | 9,172 |
+
+**Ingest averaged 1.90M a second, and caught up after a stall. So the fix works, but the cluster never became healthy again.** From minute 14 to 20, four to thirteen PUTs a second failed, against 0.3 before.
+Hosts were taking half of a shard's two cores then, which is the likeliest cause (guessed). That left retries of stored requests, and again they never ended. To the last minute the writers read 1.4 GB and made up to 13,000 HEADs a second for them.
+The writers' machines were busy on 87 of 96 cores, where they had used 62. The registrars' GETs rose to 12,800 a second, and the backlog tripled. The end of the hour made its tiny files as before.
+
+Over the whole run, the p99s were 20.5 s for one term, 14.7 for one service, 30.6 for rows and 16.7 for a trace or an id. 140 of people's 48,050 everyday queries failed, and 35% of the panels' loads.
+A stub had to answer the last 385 requests. **The total of 3,546,949,768 records was exact.** There was no time to check its other answers.
 
 ## The storm
 
