@@ -119,3 +119,22 @@ Someone who had written none of them read the changed checks and the changes fro
 | One flood and four quiet services, for 75 s at a limit of 200 kB/s | Each node took 202 kB/s. None of the 1,170 quiet requests was refused, and exactly what was acknowledged was stored |
 
 The bound on a flush's sentences, the erasure of a failed cache, the catalog's boundary file, the count of rows in flight and the web UI's changes were only read. No fault was found in them.
+
+## After the last fix
+
+The checks were repeated on ba966a57, with debug assertions and new seeds. The first eight ran side by side, and took the machine to six times its cores, so they were not the idle runs that we had meant them to be. **Five of them failed.**
+The recorder had one more change, which nobody else has read: when the manifest is lost, it demands the new refusal and puts the manifest back.
+
+| run | faults | verdict |
+|---|--:|---|
+| The checker: `accidents` 90420, `oddities` 90421 and 90424 | 173 | Passed |
+| The checker: 90419, 90422 and 90423 | 149 | **Failed** `DamageNamed` alone. Four queries of a damaged file timed out or were refused as too many, and so did not name it |
+| Recording 90417, of 9.1M records | 60 | **Failed** F2, V78 and J144, and never exercised O3, H4 or H7 |
+| Recording 90418, of 11.1M records | 60 | **Failed** M7, and never exercised H7 |
+| The checker on idle cores, with only `flipped-bytes`, `lost-file` and `kill-node`: 90431 to 90433 | 111 | Passed, with all 17 damaged files named. These were run to tell starvation from a fault, and do not replace the failed runs |
+
+- **F2 and V78 are one block of 84 logs, which got a 204 from Loki's route and was not stored.** It was twelve days old, and the retention was two days at that moment, so every node was rejecting such records. A client without a `User-Agent` [gets a 204 and a header](bugs/N-lokis-rejections-get-a-204.md) for that, and this part of the recorder ignores the header. So it is very likely a counted rejection and no loss. The header was not recorded, so that is not proved.
+- **J144: the webhook never heard the end of five rules' `StratumRuleFailed`.** They had fired while a node lacked the bucket, amid kills and pauses of the leader. The cause was not traced.
+- **M7: a retry of 32 bulk documents was rejected as muted, where the judge expected no mute to cover it.** Another mute of that service was in force, and the bucket's clock had jumped. The rejection was counted, and a later retry was stored. The cause was not traced.
+
+The outside scripts were repeated one commit earlier, on 7529dfd1, for eight minutes. Of 475, 438 held and none broke. Two were not shown, ten were cut short and 25 were not begun.

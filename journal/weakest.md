@@ -13,7 +13,7 @@ This is the state of release 0.4, worst first. Each item links to its evidence. 
 7. **Small, warm stores got slower.** Their medians are about 1.6 times those of 0.3, presumably because [the local tier](local-tier.md) is gone, and a thin store of many services is several times slower at the median. ClickHouse has the lower medians when it has cores to spare.
 8. **Nothing has run on a cloud's own storage, or for over an hour.** The [direct GET](cheaper-gets.md) signs requests with our own code, and no bucket that checks signatures has seen it. It is a second way to do one job, and its gain was never timed alone at full size.
 9. **Masking is young.** Each independent test of it found a leak or an undone purge. Its secret lies in the bucket, and if both copies are lost, only a backup keeps purges safe. With cards masked, about one in thirty of Datadog's decimal trace ids is taken for a card (computed).
-10. **The fault checks are not clean on busy cores.** [Five of thirteen runs of the checker failed](testing-since-0.3.md): one by a bug that was then fixed, one by a mistake of its judge, and the others on time limits. We put those down to starvation, and did not prove it. Twice, indexes were set aside for a week after a compactor was killed, and we do not know why.
+10. **The fault checks are not clean on busy cores.** [Five of thirteen runs of the checker failed](testing-since-0.3.md): one by a bug that was then fixed, one by a mistake of its judge, and the others on time limits. We put those down to starvation, and did not prove it. [After the last fix](testing-since-0.3.md#after-the-last-fix), five of eight runs failed on a full machine, and two of their findings are unexplained: failure alerts that never ended, and a mute that rejected a retry. Twice, indexes were set aside for a week after a compactor was killed, and we do not know why.
 11. **The server grew, where it was meant to shrink.** The query path still has several sources for a count, `catalog`, `scan` and `lab` were not split, and some modules import each other in circles. The manual has 67,000 words.
 
 ## What we would do differently
