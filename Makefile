@@ -12,25 +12,28 @@ GO_VERSION := $(shell sed -n 's/^go //p' $(GO_MODULES)/*/go.mod | sort -V | tail
 UI := web/dist/ui/index.html
 PACKAGES := web/node_modules/.package-lock.json
 LINTERS := target/linters
-# The upgrade tests start from this commit, which is the last release.
-LAST_RELEASE := 27bda85b
-# What outlasts a change of the code: Rust's tools, the last release, and compiled dependencies.
+# The upgrade tests start from these commits: the last release, and the oldest whose nodes may run beside ours.
+LAST_RELEASE := 2d182926
+OLDEST_RELEASE := 27bda85b
+# What outlasts a change of the code: Rust's tools, those releases, and compiled dependencies.
 CACHE ?= $(abspath target)
 DENY := $(CACHE)/cargo-deny/0.22.3/bin/cargo-deny
 NEXTEST := $(CACHE)/cargo-nextest/0.9.132/bin/cargo-nextest
 OLD_BIN := $(CACHE)/releases/$(LAST_RELEASE)/stratum
+OLDEST_BIN := $(CACHE)/releases/$(OLDEST_RELEASE)/stratum
 # The tests' build of our crates has debug assertions and overflow checks. Its programs have a
 # folder of their own, so that nobody times them by mistake.
 CHECKED := CARGO_TARGET_DIR=$(abspath target/checked) CARGO_BUILD_BUILD_DIR=$(CACHE) \
 	CARGO_PROFILE_RELEASE_DEBUG_ASSERTIONS=true CARGO_PROFILE_RELEASE_OVERFLOW_CHECKS=true
-RUN_TESTS := $(CHECKED) STRATUM_OLD_BIN=$(OLD_BIN) $(NEXTEST) nextest run --release --locked --workspace
+RUN_TESTS := $(CHECKED) STRATUM_OLD_BIN=$(OLD_BIN) STRATUM_OLDEST_BIN=$(OLDEST_BIN) \
+	$(NEXTEST) nextest run --release --locked --workspace
 # Where rustup puts cargo, for a shell that has not been restarted since.
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
 missing = { echo "Missing: $(1)" >&2; exit 1; }
 install-venv = python3 -m venv --clear $(@D) && $(@D)/bin/pip install --quiet --disable-pip-version-check --requirement $< && touch $@
 
-.PHONY: build build-tests lint-rust lint-ui last-release runner test-rust test-docs lint-scripts dist unpacked archive deb image ui test test-ui test-chart fuzz fuzz-sql fuzz-everyday deny sample tools demo toolchain linters go python node chromium postgresql logrotate buildah systemd
+.PHONY: build build-tests lint-rust lint-ui last-release oldest-release runner test-rust test-docs lint-scripts dist unpacked archive deb image ui test test-ui test-chart fuzz fuzz-sql fuzz-everyday deny sample tools demo toolchain linters go python node chromium postgresql logrotate buildah systemd
 
 # With --workspace the dependencies get the features that the tests need, whichever programs are built.
 build: toolchain
@@ -63,7 +66,7 @@ image: buildah unpacked
 # The stages of a line run side by side. The Rust tests have the machine to themselves, since their
 # fault runs need its cores. ALSO names a further stage, such as test-chart.
 test: linters node chromium postgresql logrotate buildah systemd $(UI)
-	@.ci/stages "build-tests lint-rust lint-scripts lint-ui deny tools runner last-release" \
+	@.ci/stages "build-tests lint-rust lint-scripts lint-ui deny tools runner last-release oldest-release" \
 		test-rust "test-ui test-docs $(ALSO)"
 
 build-tests: toolchain $(UI)
@@ -77,7 +80,7 @@ lint-rust: linters $(UI)
 lint-ui: $(PACKAGES)
 	cd web && npm run --silent check
 
-test-rust: $(NEXTEST) $(OLD_BIN) $(UI)
+test-rust: $(NEXTEST) $(OLD_BIN) $(OLDEST_BIN) $(UI)
 	$(RUN_TESTS)
 
 test-docs: toolchain $(UI)
@@ -118,11 +121,12 @@ $(DENY) $(NEXTEST): | toolchain
 		$(@F)@$(notdir $(abspath $(@D)/..))
 
 last-release: $(OLD_BIN)
+oldest-release: $(OLDEST_BIN)
 
-# Lightly optimised, and without its web UI, so that it is ready before the tests are.
-$(OLD_BIN): | toolchain
+# Lightly optimised, and without the web UI, so that they are ready before the tests are. The path has the commit.
+$(OLD_BIN) $(OLDEST_BIN): | toolchain
 	rm -rf $(@D) && mkdir -p $(@D)/source
-	git archive $(LAST_RELEASE) | tar -x -C $(@D)/source
+	git archive $(notdir $(@D)) | tar -x -C $(@D)/source
 	cd $(@D)/source && CARGO_TARGET_DIR=target CARGO_PROFILE_RELEASE_OPT_LEVEL=1 \
 		cargo build --quiet --release --locked --bin stratum
 	mv $(@D)/source/target/release/stratum $@ && rm -rf $(@D)/source

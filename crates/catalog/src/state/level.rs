@@ -12,7 +12,7 @@
 //! | write | each operation states its sender's highest level (`leader::transaction`) |
 //! | answer a query | so does each call, whose refusal makes it drop its replica (`node::link`) |
 //!
-//! This release writes only at its own level and at the last release's. It reads all earlier ones.
+//! This release writes at its own level and at those of the last two releases. It reads all earlier ones.
 //!
 //! To add a level, name it below and make it [`Level::NEWEST`]. Then describe it in
 //! docs/formats.md, and run `make sample`.
@@ -49,7 +49,7 @@ impl Level {
     /// A tenant may have write rules. A node that knew none would store what is to be masked.
     pub const WRITE_RULES: Self = Self(3);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
-    pub const NEWEST: Self = Self(3);
+    pub const NEWEST: Self = Self(4);
 
     /// `None` if it is a later release's.
     pub fn known(number: u32) -> Option<Self> {

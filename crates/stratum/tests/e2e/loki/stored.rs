@@ -5,7 +5,7 @@ use serde_json::json;
 use super::{MINUTE, data, earlier, lines, push, request, vector};
 use crate::{
     bed::{BINARY, Bed, eventually, forgetful_node, node},
-    operation::upgrading::{old_binary, upgrade},
+    operation::upgrading::{release_0_3, upgrade},
     records::{SECOND, now},
     removal::{SECRETS, call, places_with_the_secret, until_purge_is},
 };
@@ -166,7 +166,7 @@ async fn windows_have_their_ends_and_not_their_starts_once_rows_are_summarized()
 
 #[tokio::test]
 async fn a_retry_is_known_across_the_upgrade_and_an_older_log_has_its_message_for_a_line() {
-    let Some(old) = old_binary() else { return };
+    let Some(old) = release_0_3() else { return };
     let mut bed = Bed::stopped([node("all").flag("fan-out-above", "0")]);
     bed.cluster.nodes[0].binary = old;
     bed.cluster.start_stopped().await.unwrap();
@@ -206,7 +206,7 @@ async fn a_retry_is_known_across_the_upgrade_and_an_older_log_has_its_message_fo
 
 #[tokio::test]
 async fn what_was_purged_before_the_upgrade_stays_so_however_its_resend_is_cut() {
-    let Some(old) = old_binary() else { return };
+    let Some(old) = release_0_3() else { return };
     let mut bed = Bed::stopped([node("all")]);
     bed.cluster.nodes[0].binary = old;
     bed.cluster.start_stopped().await.unwrap();

@@ -95,8 +95,13 @@ impl Load {
 }
 
 /// The last release, which CI may not have.
-pub fn old_binary() -> Option<PathBuf> {
+pub fn release_0_4() -> Option<PathBuf> {
     real_data::path_or_skip("STRATUM_OLD_BIN", "")
+}
+
+/// The oldest whose nodes may run beside this one's.
+pub fn release_0_3() -> Option<PathBuf> {
+    real_data::path_or_skip("STRATUM_OLDEST_BIN", "")
 }
 
 /// One at a time, under load.
@@ -123,6 +128,7 @@ async fn upgrade_beside_paused_old_nodes(cluster: &mut Cluster, old: &Path) {
         node.binary = old.into();
     }
     cluster.start_stopped().await.unwrap();
+    let [_, old_level] = levels(cluster).await;
     let load = Load::start(&cluster.fleet("ingest").with_timeout(TIMEOUT / 40));
     for binary in [new, old, new] {
         replace(cluster, &[0, 1], binary, &load).await;
@@ -133,7 +139,7 @@ async fn upgrade_beside_paused_old_nodes(cluster: &mut Cluster, old: &Path) {
     let names = |node: usize| said.contains(&cluster.nodes[node].advertised());
     assert!(!is_done && names(standby) && !names(0), "{said}");
     let [level, level_max] = levels(cluster).await;
-    assert_eq!(level, level_max - 1);
+    assert!(level == old_level && level < level_max);
 
     cluster.nodes[standby..].iter().for_each(|it| it.pause());
     let is_done = |outcome: &(bool, String)| outcome.0;
@@ -173,25 +179,41 @@ async fn upgrade_beside_paused_old_nodes(cluster: &mut Cluster, old: &Path) {
 
 #[tokio::test]
 async fn a_rolling_upgrade_can_be_undone_until_the_level_is_raised_and_then_shuts_old_nodes_out() {
-    let Some(old) = old_binary() else { return };
+    let Some(old) = release_0_4() else { return };
+    upgrade_beside_paused_old_nodes(&mut Bed::stopped(nodes()).cluster, &old).await;
+}
+
+#[tokio::test]
+async fn so_can_one_that_skips_a_release() {
+    let Some(old) = release_0_3() else { return };
     upgrade_beside_paused_old_nodes(&mut Bed::stopped(nodes()).cluster, &old).await;
 }
 
 #[tokio::test]
 async fn so_can_that_of_a_folder() {
-    let Some(old) = old_binary() else { return };
+    let Some(old) = release_0_4() else { return };
+    upgrade_a_folder(&old).await;
+}
+
+#[tokio::test]
+async fn so_can_that_of_a_folder_that_skips_a_release() {
+    let Some(old) = release_0_3() else { return };
+    upgrade_a_folder(&old).await;
+}
+
+async fn upgrade_a_folder(old: &Path) {
     let folder = tempfile::tempdir().unwrap();
     let mut cluster = Cluster::new(BINARY, Store::folder(folder.path())).unwrap();
     for spec in nodes() {
         cluster.add(spec).unwrap();
     }
-    upgrade_beside_paused_old_nodes(&mut cluster, &old).await;
+    upgrade_beside_paused_old_nodes(&mut cluster, old).await;
 }
 
 /// Release 0.3 rejects the record that this one may cut. Each try goes to the next release or level.
 #[tokio::test]
 async fn a_forwarders_retry_doubles_no_log_beside_a_record_over_1_mib() {
-    let Some(old) = old_binary() else { return };
+    let Some(old) = release_0_3() else { return };
     let (mut bed, time, new) = (Bed::stopped([node("all")]), now(), Path::new(BINARY));
     let export = |service: &str, has_uids: bool| {
         let bodies = ["a".into(), "x".repeat(1_100_000), "b".into()];
@@ -276,7 +298,7 @@ async fn it_raises_a_stopped_store_over_several_levels() {
 /// Nodes of release 0.2 may be running at that level.
 #[tokio::test]
 async fn a_node_does_not_join_a_cluster_below_level_2_and_changes_nothing() {
-    let Some(old) = old_binary() else { return };
+    let Some(old) = release_0_3() else { return };
     let mut bed = store_at_level_1().await;
     bed.cluster.nodes[0].binary = old;
     bed.cluster.start_stopped().await.unwrap();

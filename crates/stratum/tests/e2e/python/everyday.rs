@@ -98,3 +98,10 @@ fn repeated_queries_stay_exact_on_a_store_of_the_last_release() {
         play_history("1", &["--first-binary", old.to_str().unwrap()]);
     }
 }
+
+#[test]
+fn repeated_queries_stay_exact_on_a_store_of_the_release_before() {
+    if let Some(old) = real_data::path_or_skip("STRATUM_OLDEST_BIN", "") {
+        play_history("1", &["--first-binary", old.to_str().unwrap()]);
+    }
+}
