@@ -21,7 +21,7 @@ use crate::{
     etag_spelling::EtagSpelling,
     folder::{Folder, Root},
     foreign::SkipForeignKeys,
-    providers::{Builder, ENDPOINT_VARIABLES, Provider},
+    providers::{Builder, Provider, names_an_endpoint},
     slow_downs::{CountSlowDowns, SlowDowns},
     transfer::Transfers,
     write_rate::{PaceWrites, WriteLimit},
@@ -57,9 +57,11 @@ pub(crate) struct Remote {
 
 impl Backend {
     pub fn open(url: &str, idle_connections_max: usize) -> Result<Self> {
-        let is_tainted = |name: &&str| std::env::var(name).is_ok_and(|it| holds_password(&it));
-        let endpoint = ENDPOINT_VARIABLES.into_iter().find(is_tainted);
-        if let Some(place) = holds_password(url).then_some("--store").or(endpoint) {
+        let endpoint = std::env::vars_os().find_map(|(name, value)| {
+            let name = name.into_string().ok()?;
+            (names_an_endpoint(&name) && holds_password(value.to_str()?)).then_some(name)
+        });
+        if let Some(place) = holds_password(url).then(|| "--store".into()).or(endpoint) {
             let cure = format!(
                 "take them out of {place}, and use variables such as AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
             );

@@ -15,17 +15,23 @@ use object_store::{
 
 use crate::{content_md5::ContentMd5, credentials::RenewedAhead};
 
-/// The variables that can hold an endpoint.
-pub(crate) const ENDPOINT_VARIABLES: [&str; 5] = [
-    "AWS_ENDPOINT_URL",
-    "GOOGLE_BASE_URL",
-    "AZURE_STORAGE_ENDPOINT",
-    "AZURE_ENDPOINT",
-    "AZURITE_BLOB_STORAGE_URL",
-];
 /// How long before they expire the clients renew credentials.
 const RENEWAL_LEAD: Duration = Duration::from_mins(5);
 const GCS_RENEWAL_LEAD: Duration = Duration::from_mins(4);
+
+/// Whether a client sends requests to the URL in this variable, and so quotes that URL in its errors.
+/// The library says which names it reads. A proxy's URL is never quoted, and may need a password.
+pub(crate) fn names_an_endpoint(variable: &str) -> bool {
+    let key = variable.to_ascii_lowercase();
+    let is_read = match variable.split_once('_') {
+        Some(("AWS", _)) => key.parse::<AmazonS3ConfigKey>().is_ok(),
+        Some(("GOOGLE", _)) => key.parse::<GoogleConfigKey>().is_ok(),
+        Some(("AZURE", _)) => key.parse::<AzureConfigKey>().is_ok(),
+        _ => matches!(variable, "AZURITE_BLOB_STORAGE_URL" | "IDENTITY_ENDPOINT"),
+    };
+    let has = |word| key.split('_').any(|it| it == word);
+    is_read && ["endpoint", "url", "uri", "host"].into_iter().any(has) && !has("proxy")
+}
 
 /// Which API a bucket has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
