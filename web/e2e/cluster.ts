@@ -2,6 +2,9 @@
 
 import { execFile, spawn, type ChildProcess } from "node:child_process";
 import { once } from "node:events";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify, stripVTControlCharacters } from "node:util";
@@ -12,6 +15,7 @@ const ANY_PORT = "127.0.0.1:0";
 
 export class Cluster {
   protected readonly children: ChildProcess[] = [];
+  private readonly folders: string[] = [];
   private variables: Record<string, string> = {};
   ingestUrl = "";
   pageUrl = "";
@@ -30,6 +34,14 @@ export class Cluster {
   async stop() {
     const alive = this.children.filter((child) => child.exitCode === null && child.kill("SIGKILL"));
     await Promise.all(alive.map((child) => once(child, "exit")));
+    await Promise.all(this.folders.map((it) => rm(it, { recursive: true })));
+  }
+
+  /** It is deleted once the nodes have stopped. */
+  async newFolder() {
+    const folder = await mkdtemp(join(tmpdir(), "stratum-store-"));
+    this.folders.push(folder);
+    return folder;
   }
 
   /** As an OTLP client does: the same bytes again until they are acknowledged. */
@@ -53,8 +65,7 @@ export class Cluster {
   }
 
   /** Backs the store up, and gives the URL of a node with these roles on that backup. With all, it restores that. */
-  async onBackup(roles: "all" | "query"): Promise<string> {
-    const backup = `s3://page/backup-${roles}`;
+  async onBackup(roles: "all" | "query", backup = `s3://page/backup-${roles}`): Promise<string> {
     const flags = ["backup", "--store", "s3://page/test", "--to", backup];
     await promisify(execFile)(`${BINARIES}stratum`, flags, { env: this.variables });
     return this.node(backup, roles);

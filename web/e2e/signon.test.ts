@@ -247,12 +247,19 @@ test("a restore ends the sessions from before it, whose sign-outs the backup may
   const restored = await cluster.onBackup("all");
   const statusThere = async (token: string) =>
     (await fetch(`${restored}/api/v1/me`, { headers: { cookie: `stratum_session=${token}` } })).status;
-  await expect.poll(() => statusThere(before)).toBe(401);
+  expect(await statusThere(before)).toBe(401);
   expect(await statusWith(before)).toBe(200);
 
   provider.serve([cluster.pageUrl, restored], { operator: ["sre"] });
   const { value: after } = (await sessionOf(await enterName(await open(`${restored}/auth/login`), "operator")))!;
   expect(await statusThere(after)).toBe(200);
+});
+
+test("a restore on a folder admits no earlier session, from its first moment", async () => {
+  provider.serve([cluster.pageUrl], { operator: ["sre"] });
+  const { value: before } = (await sessionOf(await signIn("operator")))!;
+  const restored = await cluster.onBackup("all", await cluster.newFolder());
+  expect((await fetch(`${restored}/api/v1/me`, { headers: { authorization: `Bearer ${before}` } })).status).toBe(401);
 });
 
 test("a node that answers from a backup takes only the sessions that began at it", async () => {

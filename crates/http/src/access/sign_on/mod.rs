@@ -91,7 +91,12 @@ impl SignOn {
         let catalog = catalog.clone();
         let is_a_backup = Box::new(move || {
             let catalog = catalog.clone();
-            async move { catalog.is_a_backup().await.ok() }.boxed()
+            async move {
+                // Until then the place may be a backup that is yet to be copied whole, or restored.
+                catalog.ready().await;
+                catalog.is_a_backup().await.ok()
+            }
+            .boxed()
         });
         (self.opened).get_or_init(|| {
             (

@@ -7,7 +7,7 @@
 //! So its sessions hold at that process alone, and no others hold there.
 //!
 //! If the bucket does not answer, the last list stands: an outage must not lock engineers out. So a node
-//! keeps listing them from its start, whether or not anyone asks. A request waits only if the list is old.
+//! keeps listing them once it is ready, whether or not anyone asks. A request waits only if the list is old.
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
