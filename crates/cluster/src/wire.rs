@@ -19,8 +19,8 @@ use stratum_wire::{message, oneof};
 use tokio::time::Instant;
 
 /// Releases may differ in what a morsel yields, so only nodes of one release help each other.
-pub(crate) const PATH: &str = concat!("/peer/scan/", env!("CARGO_PKG_VERSION"), "-6.1");
-const _: () = assert!(stratum_scan::STATES_VERSION == 6, "the path must name it");
+pub(crate) const PATH: &str = concat!("/peer/scan/", env!("CARGO_PKG_VERSION"), "-7.1");
+const _: () = assert!(stratum_scan::STATES_VERSION == 7, "the path must name it");
 /// A task that yields more than this is read sooner than its yield is sent.
 pub(crate) const REPLY_BYTES_MAX: usize = 8 << 20;
 
@@ -233,7 +233,7 @@ mod tests {
         let found = Vec::from_iter(found.as_string_view().iter().flatten());
         assert_eq!(
             (stratum_scan::STATES_VERSION, found),
-            (6, vec!["1", "2", r"D:\x86\bin", "3]4"])
+            (7, vec!["1", "2", r"D:\x86\bin", "3]4"])
         );
     }
 }

@@ -70,7 +70,7 @@ pub use self::{
     aggregate::{
         AggregateCache, Cached, STATES_VERSION, SegmentSums, SegmentTask, WIDE_INTEGER,
         average_function, count_function, max_function, min_function, percentile_function,
-        state_schema, sum_function, thinned,
+        percentile_functions, state_schema, sum_function, thinned,
     },
     batch_size::{bytes_of, slices, unshared},
     candidate::GroupRows,

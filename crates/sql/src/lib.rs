@@ -48,7 +48,7 @@ pub use stratum_dialect::Grammar;
 use stratum_model::Signal;
 use stratum_scan::{
     Batches, QueryError, Result, average_function, count_function, max_function, min_function,
-    percentile_function, sum_function,
+    percentile_functions, sum_function,
 };
 
 pub use self::{
@@ -279,7 +279,6 @@ pub fn register_functions(registry: &mut dyn FunctionRegistry) -> datafusion::co
     registry.register_udf(ScalarUDF::from(regexp_like::RegexpLike::default()).into())?;
     for function in [
         count_function(),
-        percentile_function(),
         sum_function(),
         min_function(),
         max_function(),
@@ -287,6 +286,7 @@ pub fn register_functions(registry: &mut dyn FunctionRegistry) -> datafusion::co
         Arc::new(dialect::ExactPercentile.into()),
     ]
     .into_iter()
+    .chain(percentile_functions())
     .chain(dialect::statistics())
     {
         registry.register_udaf(function)?;

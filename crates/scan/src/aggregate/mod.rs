@@ -24,6 +24,7 @@ mod match_lists;
 mod operators;
 mod partial;
 mod percentile;
+mod percentile_by_weight;
 mod percentile_states;
 mod rollups;
 mod summaries;
@@ -46,7 +47,7 @@ pub use self::{
     distinct::count_function,
     extremes::{max_function, min_function},
     operators::state_schema,
-    percentile::percentile_function,
+    percentile::{percentile_function, percentile_functions},
     summaries::{SegmentSums, SegmentTask},
     thinning::thinned,
     widened::{WIDE_INTEGER, average_function, sum_function},
@@ -54,4 +55,4 @@ pub use self::{
 
 /// Nodes work on one query together only if they agree in this. Raise it when a partial state
 /// changes, or what a function of SQL gives.
-pub const STATES_VERSION: u32 = 6;
+pub const STATES_VERSION: u32 = 7;

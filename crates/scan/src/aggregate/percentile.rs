@@ -15,7 +15,10 @@ use arrow::{
 };
 use datafusion::{
     common::{Result, ScalarValue, plan_err},
-    functions_aggregate::approx_percentile_cont::ApproxPercentileCont,
+    functions_aggregate::{
+        approx_median::ApproxMedian, approx_percentile_cont::ApproxPercentileCont,
+        approx_percentile_cont_with_weight::ApproxPercentileContWithWeight,
+    },
     logical_expr::{
         Accumulator, AggregateUDF, AggregateUDFImpl, ColumnarValue, EmitTo, GroupsAccumulator,
         Signature,
@@ -26,13 +29,23 @@ use datafusion::{
 use super::{
     float_sums::floats,
     histogram::{Histogram, Rounded, at_ranks, read_state, write_state},
+    percentile_by_weight::WeightedPercentile,
 };
 
 /// SQL's `approx_percentile_cont`, in place of DataFusion's, and the measure of that name.
 pub fn percentile_function() -> Arc<AggregateUDF> {
     static FUNCTION: LazyLock<Arc<AggregateUDF>> =
-        LazyLock::new(|| Arc::new(Percentile::default().into()));
+        LazyLock::new(|| Percentile::like(ApproxPercentileCont::new(), Form::Plain));
     FUNCTION.clone()
+}
+
+/// It, and its two relatives in SQL. DataFusion's own depend on the order of their rows.
+pub fn percentile_functions() -> [Arc<AggregateUDF>; 3] {
+    [
+        percentile_function(),
+        Percentile::like(ApproxMedian::new(), Form::Median),
+        Percentile::like(ApproxPercentileContWithWeight::new(), Form::Weighted),
+    ]
 }
 
 /// A state for each value, which stands for as many rows as its weight says.
@@ -64,8 +77,71 @@ pub(crate) fn counts_of_values(states: &ArrayRef) -> impl Iterator<Item = (usize
 }
 
 /// It takes what DataFusion's takes. A number of centroids is ignored.
-#[derive(Debug, Default, PartialEq, Eq, Hash)]
-struct Percentile(ApproxPercentileCont);
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Percentile(AggregateUDF, Form);
+
+/// What follows the value among the arguments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Form {
+    /// The rank.
+    Plain,
+    /// Nothing.
+    Median,
+    /// A weight, and the rank.
+    Weighted,
+}
+
+/// What a call asks for.
+#[derive(Debug)]
+pub(super) struct Wanted {
+    rank: f64,
+    is_descending: bool,
+    data_type: DataType,
+}
+
+impl Percentile {
+    fn like(function: impl Into<AggregateUDF>, form: Form) -> Arc<AggregateUDF> {
+        Arc::new(Self(function.into(), form).into())
+    }
+
+    fn wanted(&self, call: &AccumulatorArgs) -> Result<Wanted> {
+        let name = self.name();
+        if call.is_distinct {
+            return Err(crate::QueryError::Invalid(format!(
+                "DISTINCT in {name}, beside other aggregates, is not supported: select the distinct values in a subquery"
+            ))
+            .into());
+        }
+        let no_rows = RecordBatch::new_empty(Schema::empty().into());
+        let rank_at = |place: usize, ordinal| match call.exprs[place].evaluate(&no_rows) {
+            Ok(ColumnarValue::Scalar(ScalarValue::Float64(Some(rank @ 0.0..=1.0)))) => Ok(rank),
+            _ => plan_err!("the {ordinal} argument of {name} must be a constant from 0 to 1"),
+        };
+        Ok(Wanted {
+            rank: match self.1 {
+                Form::Plain => rank_at(1, "second")?,
+                Form::Median => 0.5,
+                Form::Weighted => rank_at(2, "third")?,
+            },
+            is_descending: (call.order_bys.first()).is_some_and(|key| key.options.descending),
+            data_type: call.return_type().clone(),
+        })
+    }
+}
+
+impl Wanted {
+    /// A result for each list of counts, which is in the order of its values.
+    pub fn results(&self, lists: impl Iterator<Item = Vec<(Rounded, u64)>>) -> Result<ArrayRef> {
+        let values = Float64Array::from_iter(lists.map(|mut counts| {
+            if self.is_descending {
+                counts.reverse();
+            }
+            Some(at_ranks(counts, &[self.rank])?[0].0.value())
+        }));
+        let rows = values.len();
+        (ColumnarValue::Array(Arc::new(values)).cast_to(&self.data_type, None)?).into_array(rows)
+    }
+}
 
 impl AggregateUDFImpl for Percentile {
     fn name(&self) -> &str {
@@ -81,7 +157,7 @@ impl AggregateUDFImpl for Percentile {
     }
 
     fn supports_within_group_clause(&self) -> bool {
-        true
+        self.0.supports_within_group_clause()
     }
 
     fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
@@ -90,18 +166,22 @@ impl AggregateUDFImpl for Percentile {
     }
 
     fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        Ok(Percentiles::new(call)?)
+        let wanted = self.wanted(&call)?;
+        Ok(match self.1 {
+            Form::Weighted => Box::new(WeightedPercentile::new(wanted)),
+            Form::Plain | Form::Median => Percentiles::new(wanted),
+        })
     }
 
     fn groups_accumulator_supported(&self, _: AccumulatorArgs) -> bool {
-        true
+        self.1 != Form::Weighted
     }
 
     fn create_groups_accumulator(
         &self,
         call: AccumulatorArgs,
     ) -> Result<Box<dyn GroupsAccumulator>> {
-        Ok(Percentiles::new(call)?)
+        Ok(Percentiles::new(self.wanted(&call)?))
     }
 }
 
@@ -152,40 +232,14 @@ impl Histograms {
 /// The percentile of some groups, or of the only one.
 #[derive(Debug)]
 struct Percentiles {
-    rank: f64,
-    is_descending: bool,
-    data_type: DataType,
+    wanted: Wanted,
     histograms: Histograms,
 }
 
 impl Percentiles {
-    fn new(call: AccumulatorArgs) -> Result<Box<Self>> {
-        if call.is_distinct {
-            return Err(crate::QueryError::Invalid(format!(
-                "DISTINCT in {}, beside other aggregates, is not supported: select the distinct values in a subquery",
-                percentile_function().name()
-            ))
-            .into());
-        }
-        let no_rows = RecordBatch::new_empty(Schema::empty().into());
-        let Ok(ColumnarValue::Scalar(ScalarValue::Float64(Some(rank @ 0.0..=1.0)))) =
-            call.exprs[1].evaluate(&no_rows)
-        else {
-            return plan_err!(
-                "the second argument of {} must be a constant from 0 to 1",
-                percentile_function().name()
-            );
-        };
-        let is_descending = call
-            .order_bys
-            .first()
-            .is_some_and(|key| key.options.descending);
-        Ok(Box::new(Self {
-            rank,
-            is_descending,
-            data_type: call.return_type().clone(),
-            histograms: Histograms::default(),
-        }))
+    fn new(wanted: Wanted) -> Box<Self> {
+        let histograms = Histograms::default();
+        Box::new(Self { wanted, histograms })
     }
 
     fn update(
@@ -203,16 +257,7 @@ impl Percentiles {
     }
 
     fn results(&self, histograms: &Histograms) -> Result<ArrayRef> {
-        let at_rank = |histogram: &Histogram| {
-            let mut counts = histogram.sorted_counts();
-            if self.is_descending {
-                counts.reverse();
-            }
-            Some(at_ranks(counts, &[self.rank])?[0].0)
-        };
-        let values = histograms.iter().map(|it| at_rank(it).map(Rounded::value));
-        let values = ColumnarValue::Array(Arc::new(Float64Array::from_iter(values)));
-        (values.cast_to(&self.data_type, None)?).into_array(histograms.each.len())
+        (self.wanted).results(histograms.iter().map(Histogram::sorted_counts))
     }
 }
 
@@ -295,11 +340,10 @@ mod tests {
     use super::*;
 
     fn counts(rank: f64) -> Box<dyn Accumulator> {
-        Box::new(Percentiles {
+        Percentiles::new(Wanted {
             rank,
             is_descending: false,
             data_type: DataType::Float64,
-            histograms: Histograms::default(),
         })
     }
 
