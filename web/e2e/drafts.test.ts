@@ -107,3 +107,33 @@ test("after a conflict the other's rule can be loaded, and the error goes", asyn
   expect(await page.getByLabel("Description").inputValue()).toBe("one\ntwo");
   await saveRule(page);
 });
+
+test("a save from a link with choices keeps the range, refresh and values that someone else has saved", async () => {
+  const opensWith = (from: string, refresh: string, value: string) => ({
+    ...{ from, to: "now", refresh },
+    variables: [{ field: "service", default: value }],
+  });
+  await cluster.save("dashboards/Linked", { ...BOARD, ...opensWith("now-15m", "5m", "pay") });
+  const choices = { from: "now-15m", to: "now", refresh: "5m", "var.service": "pay" };
+  const page = await open(address("/dashboards", { name: "Linked", ...choices }));
+  await press(page, "Edit");
+  await page.getByLabel("Title").fill("New");
+  const theirs = opensWith("now-6h", "1m", "cart");
+  await cluster.save("dashboards/Linked", { ...BOARD, ...theirs });
+  await press(page, "Save");
+  await page.getByText("saving keeps both").waitFor();
+  await press(page, "Save");
+  await page.getByRole("link", { name: "New" }).waitFor();
+  expect(await stored("dashboards/Linked")).toMatchObject({ ...theirs, panels: [{ title: "New" }] });
+  await expect.poll(() => page.getByLabel("Refresh", { exact: true }).inputValue()).toBe("1m");
+});
+
+test("Escape closes the dialog of saving after a save", async () => {
+  const page = await open("/logs?q=paid");
+  await press(page, "Save or open");
+  await page.getByLabel("Name", { exact: true }).fill("Escaped");
+  await press(page, "Save");
+  await page.getByRole("link", { name: "Escaped" }).waitFor();
+  await page.keyboard.press("Escape");
+  await page.getByRole("dialog").waitFor({ state: "detached" });
+});

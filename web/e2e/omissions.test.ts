@@ -173,3 +173,21 @@ test("a rule says from when late records still count", async () => {
   await cluster.save("alerts/Open", { query: "| stats count()", window: "1m", every: "1s", delay: "0s", above: 1e9 });
   await (await open("/alerts?name=Open")).getByText(/Late records can still raise an alert .* from \d{4}-/).waitFor();
 });
+
+test("Open in SQL lists as many rows as are loaded", async () => {
+  const page = await open("/logs?q=service:pay");
+  await page.getByText("300 rows loaded").waitFor();
+  await page.getByRole("link", { name: "Open in SQL" }).click();
+  await page.locator(".result-table").waitFor();
+  expect(await page.locator(".status-bar").innerText()).toMatch(/^300 rows/);
+});
+
+test.each([
+  ["level >= 'WARN'", 1],
+  ["level = 'error'", 1],
+  ["level IN ('WARN', 'ERROR') OR level <> 'INFO'", 0],
+])("SQL says how levels compare only where that may surprise: %s", async (condition, notes) => {
+  const page = await open(address("/sql", { sql: `SELECT count(*) FROM logs WHERE ${condition}` }));
+  await page.locator(".result-table").waitFor();
+  expect(await page.getByRole("note").filter({ hasText: "by the alphabet" }).count()).toBe(notes);
+});

@@ -80,6 +80,7 @@ test("a lone m is refused, and a change cannot undo someone else's", async () =>
   await first.getByRole("dialog").waitFor({ state: "detached" });
   await press(second, "Change it");
   await second.getByRole("alert").getByText("someone else has changed").waitFor();
+  expect(await second.getByRole("button", { name: "Change it" }).isDisabled()).toBe(true);
 
   await press(second, "Cancel");
   await second.getByRole("status").getByText("saving keeps both").waitFor();
@@ -136,4 +137,15 @@ test("a purge removes no more than its dry run showed", async () => {
   const listed = page.getByRole("list", { name: "Purges" }).getByRole("listitem");
   await listed.filter({ hasText: "5 records" }).getByText("removed", { exact: true }).waitFor();
   await expectLogs("service:till", "9 logs");
+});
+
+test("a preview warns of a rule that could never apply", async () => {
+  const page = await open("/storage?tab=retention");
+  for (const query of ["service:vault", "service:vault level:error"]) {
+    await press(page, "Add a rule");
+    await page.getByLabel("Search", { exact: true }).last().fill(query);
+  }
+  await press(page, "Preview the change");
+  const warning = page.getByRole("dialog").getByRole("alert").filter({ hasText: "vault" });
+  expect(await warning.innerText()).toMatch(/service:vault level:error would never/);
 });

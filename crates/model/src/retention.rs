@@ -153,6 +153,22 @@ impl RetentionPolicy {
         }
     }
 
+    /// The rules that decide for no row, since earlier ones match all that they do.
+    pub fn unreachable_rules(&self) -> Vec<&RetentionRule> {
+        let streams = Self::streams([self]);
+        let may_decide = |rule: &RetentionRule, earlier: &[RetentionRule]| {
+            streams.iter().any(|(tenant, signal)| {
+                let earlier = earlier.iter().filter(|it| it.concerns(tenant, *signal));
+                let taken = Selector::Or(earlier.map(|it| it.selector.clone()).collect());
+                rule.concerns(tenant, *signal)
+                    && (rule.selector.clone().and(Selector::Not(taken.into()))).may_match()
+            })
+        };
+        (self.rules.iter().enumerate())
+            .filter_map(|(at, rule)| (!may_decide(rule, &self.rules[..at])).then_some(rule))
+            .collect()
+    }
+
     /// False only if it keeps every row as long as the `earlier` policy does.
     pub fn may_shorten(&self, earlier: &Self) -> bool {
         Self::streams([self, earlier])
@@ -294,6 +310,20 @@ mod tests {
         assert!(matches("audit*", "audit") && matches("*-eu", "audit-eu"));
         assert!(matches("a*b*c", "a-b-b-c") && !matches("a*b*c", "a-c"));
         assert!(!matches("ab*ba", "aba"));
+    }
+
+    #[test]
+    fn a_rule_is_unreachable_only_if_earlier_ones_take_all_its_rows() {
+        let (ledger, all_ledgers) = (service("ledger"), service("ledger*"));
+        let errors = ledger.clone().and(Selector::Level("ERROR".into()));
+        let count = |rules: &[_]| policy(rules).unreachable_rules().len();
+        assert_eq!(count(&[(None, &ledger, 1), (None, &errors, 9)]), 1);
+        assert_eq!(
+            count(&[(None, &all_ledgers, 1), (Some("a"), &ledger, 9)]),
+            1
+        );
+        assert_eq!(count(&[(None, &errors, 9), (None, &ledger, 1)]), 0);
+        assert_eq!(count(&[(Some("a"), &ledger, 1), (None, &errors, 9)]), 0);
     }
 
     #[test]

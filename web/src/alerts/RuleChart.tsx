@@ -11,7 +11,7 @@ import type { Limits } from "../table/chart";
 import { ResultChart } from "../table/ResultChart";
 import { lengthMs } from "../time/format";
 import { Age } from "../ui/Age";
-import { Caveats } from "../ui/Cost";
+import { Caveats } from "../ui/Caveats";
 import { Loading } from "../ui/Notice";
 import { refreshes } from "../url/route";
 

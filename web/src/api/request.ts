@@ -2,6 +2,7 @@
 
 import { createSavedStore, createStore } from "../store";
 import { lastChosenTenant, tabTenant } from "../url/tenant";
+import type { Snapshot } from "./snapshot";
 
 export const apiKey = createSavedStore<string>("key", "");
 /** Why the server wants a key, or another one; null while it does not. */
@@ -36,7 +37,7 @@ export class ProxyError extends ApiError {}
 
 /** What every answer says about itself. */
 export interface Answer {
-  snapshot: number;
+  snapshot: Snapshot;
   partial: boolean;
   stale: boolean;
   /** The snapshot that was asked for has expired, so this is of the newest. */
@@ -166,20 +167,6 @@ function keepDigits(_key: string, value: unknown, context?: { source?: string })
 
 export async function requestJson<T>(path: string, signal: AbortSignal, body?: object, onPreview?: OnPreview<T>) {
   return parse((await request(path, signal, body, onPreview)).text) as T;
-}
-
-/** Asks of the request's snapshot. If that has expired, it asks of the newest, with the `changes`. */
-export async function orNewest<Request extends { snapshot?: number }, Reply extends Answer>(
-  request: Request,
-  ask: (request: Request) => Promise<Reply>,
-  changes?: Partial<Request>,
-): Promise<Reply> {
-  try {
-    return await ask(request);
-  } catch (error) {
-    if (request.snapshot === undefined || !(error instanceof ApiError) || error.status !== 410) throw error;
-    return { ...(await ask({ ...request, ...changes, snapshot: undefined })), isRenewed: true };
-  }
 }
 
 function failure(status: number, text: string, stale: boolean, retryAfterMs?: number): ApiError {

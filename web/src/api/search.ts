@@ -2,7 +2,8 @@
 
 import { isServerTime, justAfter } from "../time/format";
 import { mayRound, type Bounds, type Interval } from "../time/range";
-import { orNewest, requestJson, type Answer, type OnPreview } from "./request";
+import type { Answer, OnPreview } from "./request";
+import { orNewest, type Snapshot } from "./snapshot";
 import type { Table } from "./sql";
 
 export type Signal = "logs" | "spans";
@@ -17,7 +18,7 @@ export interface Scope {
   to?: string;
   /** Lets the server widen the range to round times, which it can count far more cheaply. */
   round?: boolean;
-  snapshot?: number;
+  snapshot?: Snapshot;
   /** As the answer that gave the snapshot has it. It is not sent. */
   until?: string;
   allow_partial?: boolean;
@@ -67,7 +68,7 @@ export interface Page extends SearchAnswer {
 }
 
 export interface Counts extends Bounds {
-  snapshot?: number;
+  snapshot?: Snapshot;
   until?: string;
   step_ms: number;
   total: number;
@@ -179,10 +180,10 @@ const route =
   async (asked: Scope & Extra, signal: AbortSignal, onPreview?: OnPreview<Reply>): Promise<Reply> => {
     const { until, ...body }: Scope = asked;
     // A row then has a parsed field `x` as `parsed.x`, so its own columns are always as they were stored.
-    const ask = (body: Scope) =>
-      requestJson<Reply>(`/api/v1/search${path}`, signal, { ...body, qualify_parsed: true }, onPreview);
-    const answer = await orNewest(body, ask, reachesAhead(asked) ? { to: until, round: undefined } : {});
-    return { ...answer, until: (answer.snapshot === body.snapshot && until) || endOfRows(answer) };
+    const request = { ...body, qualify_parsed: true };
+    const ended = reachesAhead(asked) ? { to: until, round: undefined } : {};
+    const answer = await orNewest(`/api/v1/search${path}`, signal, request, ended, onPreview);
+    return { ...answer, until: (body.snapshot && !answer.isRenewed && until) || endOfRows(answer) };
   };
 
 /** Whether a part of the range had yet to happen when its snapshot was first searched. */
@@ -207,7 +208,7 @@ export const patterns = route<{ limit: number }, PatternList>("/patterns");
 export const table = route<unknown, StatsTable>("/table");
 export const hints = route<unknown, SearchAnswer & { hints: Hint[] }>("/hints");
 export const tail = route<
-  { after?: number; cursor?: string; limit: number },
+  { after?: number; cursor?: string; limit: number; wait_ms: number },
   SearchAnswer & { rows: Row[]; next: string; behind: boolean }
 >("/tail");
 
@@ -229,6 +230,10 @@ export function sqlWithin(answer: SearchAnswer, from: string | undefined, to: st
   // Within a literal the quotes would be doubled, so this finds no text of the search.
   return own ? answer.sql.replaceAll(` WHERE ${own}`, ` WHERE ${wanted}`) : answer.sql;
 }
+
+/** A page's statement lists the first 100 rows, unless its search has a limit. This one lists all that are `loaded`. */
+export const sqlListing = (sql: string, loaded: number) =>
+  sql.replace(/ LIMIT 100$/, ` LIMIT ${Math.max(100, loaded)}`);
 
 /** The part of an answer's range that had happened when it was given. */
 export function elapsed({ from, to, stats }: SearchAnswer): Interval {

@@ -1,4 +1,5 @@
-import { requestJson, type Answer } from "./request";
+import type { Answer } from "./request";
+import { orNewest, type Snapshot } from "./snapshot";
 
 export interface Table {
   columns: string[];
@@ -12,11 +13,12 @@ export interface Table {
 
 export interface SqlRequest {
   sql: string;
-  snapshot?: number;
+  snapshot?: Snapshot;
   allow_partial?: boolean;
 }
 
-export const runSql = (body: SqlRequest, signal: AbortSignal) =>
-  requestJson<Table & Answer>("/api/v1/sql", signal, body);
+/** The `changes` are for when its snapshot has expired. */
+export const runSql = (request: SqlRequest, signal: AbortSignal, changes?: Partial<SqlRequest>) =>
+  orNewest<SqlRequest, Table & Answer>("/api/v1/sql", signal, request, changes);
 
 export const sqlText = (text: string) => `'${text.replaceAll("'", "''")}'`;

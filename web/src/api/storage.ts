@@ -42,6 +42,8 @@ export interface Preview {
   /** How many further services would lose records. */
   more_services: number;
   grace: string;
+  /** Those that earlier ones leave no record. */
+  unreachable_rules?: Rule[];
 }
 
 export interface SweepRequest {

@@ -1,6 +1,7 @@
 // A trace as OTLP JSON, in which a field that has its default value is left out.
 
 import { request, type Answer } from "./request";
+import { snapshotNamed } from "./snapshot";
 
 export interface AnyValue {
   stringValue?: string;
@@ -43,7 +44,7 @@ export async function fetchTrace(id: string, signal: AbortSignal): Promise<Answe
   const header = (name: string) => Number(headers.get(`stratum-${name}`));
   return {
     resources: JSON.parse(text).result.resourceSpans,
-    snapshot: header("snapshot"),
+    snapshot: snapshotNamed(header("snapshot"), stale),
     partial: false,
     stale,
     stats: { elapsed_ms, bytes_read: header("bytes-read"), requests: header("requests") },

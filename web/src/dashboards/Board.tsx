@@ -1,4 +1,7 @@
 // One dashboard. The address holds what the viewer has chosen, and the document what it opens with.
+//
+// While it is edited, a choice is a change of the draft, and the page shows the draft. So others' changes of the range,
+// the refresh and the variables are merged like any others.
 
 import "./dashboards.css";
 import { useState } from "react";
@@ -14,12 +17,29 @@ import { CopyButton } from "../ui/CopyButton";
 import { IconButton } from "../ui/Icon";
 import { Notice } from "../ui/Notice";
 import { amend, navigate, update, useRoute } from "../url/navigation";
-import { refresh } from "../url/route";
+import { refresh, type Params } from "../url/route";
 import { Panel } from "./Panel";
 import { PanelTools } from "./PanelTools";
 import { Variable } from "./Variable";
 
 const REFRESHES = ["off", "10s", "30s", "1m", "5m"];
+
+const isChoice = (parameter: string) => /^(from|to|refresh|var\..*)$/s.test(parameter);
+
+/** A zoom is a look at the past, and seldom what everyone should open from now on. */
+const zoomOf = (params: Params) => (params.from && !isRelative(rangeOf(params)) ? rangeOf(params) : undefined);
+
+/** The dashboard that opens with what these parameters choose, but for a zoom. */
+function withChoices(board: api.Dashboard, params: Params): api.Dashboard {
+  const chosen = (value: string | undefined, otherwise: string | undefined, none: string) =>
+    value === none ? undefined : (value ?? otherwise);
+  return {
+    ...board,
+    ...(params.from && !zoomOf(params) && rangeOf(params)),
+    refresh: chosen(params.refresh, board.refresh, "off"),
+    variables: board.variables?.map((it) => ({ ...it, default: chosen(params[`var.${it.field}`], it.default, ALL) })),
+  };
+}
 
 export function Board({ item, editing }: { item: api.Item<"dashboards">; editing: Editing<"dashboards"> }) {
   const { params } = useRoute();
@@ -27,27 +47,37 @@ export function Board({ item, editing }: { item: api.Item<"dashboards">; editing
   const board = (draft ?? item).document;
   const edit = (changes: Partial<api.Dashboard>) => setDraft({ ...draft!, document: { ...board, ...changes } });
 
-  const range = rangeOf(params.from ? params : board);
-  const setRange = ({ from, to }: Range) => update({ from, to });
-  const every = params.refresh ?? board.refresh ?? "off";
-  const variables = (board.variables ?? []).map((it) => ({
-    field: it.field,
-    value: params[`var.${it.field}`] ?? it.default ?? ALL,
-  }));
+  const choose = (changes: Params, step = update) => {
+    if (draft) edit(withChoices(board, changes));
+    step(changes);
+  };
+
+  const shown = draft ? board : withChoices(board, params);
+  const zoom = zoomOf(params);
+  const range = zoom ?? rangeOf(shown);
+  const setRange = ({ from, to }: Range) => choose({ from, to });
+  const every = shown.refresh ?? "off";
+  const variables = (shown.variables ?? []).map((it) => ({ field: it.field, value: it.default ?? ALL }));
   const filters = variables.filter((it) => it.value !== ALL).map((it) => only(it.field, it.value));
-  // A zoom is a look at the past, and seldom what everyone should open from now on.
-  const isZoomed = Boolean(params.from) && !isRelative(range);
   const [keepsZoom, setKeepsZoom] = useState(false);
   const save = () => {
-    const defaults = variables.map(({ field, value }) => ({ field, default: value === ALL ? undefined : value }));
     const document = {
       ...board,
-      ...(params.from && (!isZoomed || keepsZoom) && range),
+      ...(keepsZoom && zoom),
       panels: board.panels.map((it) => ({ ...it, title: it.title?.trim() || undefined })),
-      refresh: every === "off" ? undefined : every,
-      variables: board.variables && defaults,
     };
-    editing.save({ ...draft!, document }, () => setKeepsZoom(false));
+    editing.save({ ...draft!, document }, () => {
+      setKeepsZoom(false);
+      // The address may still have choices that a merge has replaced.
+      amend({
+        ...Object.fromEntries(
+          Object.keys(params)
+            .filter(isChoice)
+            .map((it) => [it, undefined]),
+        ),
+        ...zoom,
+      });
+    });
   };
   const remove = () =>
     confirm(`Delete ${item.name} for everyone?`) && editing.remove(draft!, () => navigate(dashboardRoute()));
@@ -64,12 +94,12 @@ export function Board({ item, editing }: { item: api.Item<"dashboards">; editing
             value={value}
             range={range}
             signal={board.panels[0]?.signal}
-            onChange={(value) => update({ [`var.${field}`]: value })}
+            onChange={(value) => choose({ [`var.${field}`]: value })}
           />
         ))}
         <span className="grow" />
         <RangePicker range={range} onChange={setRange} />
-        <select aria-label="Refresh" value={every} onChange={({ target }) => amend({ refresh: target.value })}>
+        <select aria-label="Refresh" value={every} onChange={({ target }) => choose({ refresh: target.value }, amend)}>
           {[...new Set([...REFRESHES, every])].map((it) => (
             <option key={it} value={it}>
               {it === "off" ? "No refresh" : `Every ${it}`}
@@ -78,7 +108,7 @@ export function Board({ item, editing }: { item: api.Item<"dashboards">; editing
         </select>
         <IconButton icon="refresh" label="Ask again" shortcut="r" onClick={refresh} />
         <CopyButton icon="link" className="" label="Copy a link" text={() => location.href} />
-        {!draft && <button onClick={() => setDraft(item)}>Edit</button>}
+        {!draft && <button onClick={() => setDraft({ ...item, document: shown })}>Edit</button>}
       </div>
       {draft && (
         <div className="bar toolbar board-tools">
@@ -96,7 +126,7 @@ export function Board({ item, editing }: { item: api.Item<"dashboards">; editing
               }}
             />
           </label>
-          {isZoomed && (
+          {zoom && (
             <label>
               <input type="checkbox" checked={keepsZoom} onChange={({ target }) => setKeepsZoom(target.checked)} />{" "}
               Always open these fixed times
@@ -104,7 +134,7 @@ export function Board({ item, editing }: { item: api.Item<"dashboards">; editing
           )}
           <span className={problem ? "grow bad" : "grow muted"} role="status">
             {problem ??
-              `It will open with ${isZoomed && !keepsZoom ? "its own range, and the" : "the range,"} refresh and values that are chosen now.`}
+              `It will open with ${zoom && !keepsZoom ? "its own range, and the" : "the range,"} refresh and values that are chosen now.`}
           </span>
           <button disabled={editing.isPending} onClick={remove}>
             Delete

@@ -13,7 +13,7 @@ import { ResultTable } from "../table/ResultTable";
 import { Skipped } from "../table/Skipped";
 import type { Interval, Range } from "../time/range";
 import { Age } from "../ui/Age";
-import { Caveats } from "../ui/Cost";
+import { Caveats } from "../ui/Caveats";
 import { Loading } from "../ui/Notice";
 import { plural } from "../ui/numbers";
 import { Link } from "../url/navigation";

@@ -1,6 +1,6 @@
 import "./explore.css";
 import { useMemo } from "react";
-import { elapsed, sqlWithin, type Scope, type SearchAnswer, type Signal } from "../api/search";
+import { elapsed, sqlListing, sqlWithin, type Scope, type SearchAnswer, type Signal } from "../api/search";
 import { useStatus } from "../api/status";
 import { allBars, findSpikes, findSurge } from "../overview/counts";
 import { NoMatches, Welcome } from "../overview/Empty";
@@ -13,8 +13,9 @@ import { isOrdered, rowsQuery, unordered, writeStats } from "../records/steps";
 import { SavedButton } from "../saved/SavedDialog";
 import { duration, shortTime } from "../time/format";
 import { rangeOf, resolve, within, type Interval, type Range } from "../time/range";
+import { Caveats } from "../ui/Caveats";
 import { Choice } from "../ui/Choice";
-import { Caveats, Cost, SoFar } from "../ui/Cost";
+import { Cost, SoFar } from "../ui/Cost";
 import { Icon } from "../ui/Icon";
 import { Failure, Loading } from "../ui/Notice";
 import { plural, whole } from "../ui/numbers";
@@ -169,140 +170,142 @@ export function Explore({ signal }: { signal: Signal }) {
         </RangeTools>
       </div>
       <Filters filters={filters} />
-      <Caveats answers={answers} />
-      {failure ? (
-        <Refusal query={scope.query} error={failure} />
-      ) : !pages.data && !searching ? (
-        <Loading>Searching</Loading>
-      ) : isStoreEmpty && rows.length === 0 ? (
-        <Welcome />
-      ) : (
-        <div className="panes explore">
-          <FieldList
-            scope={pinned}
-            isLive={isLive}
-            isOfOneService={[...splitTerms(query), ...filters].some((term) => /^service:[^(*/]+$/.test(term))}
-            fields={results.fields}
-            hidden={parsedNames(rows[0]).map(withoutSource)}
-            columns={columns}
-            onNarrow={narrow}
-            onToggleColumn={toggleColumn}
-          />
-          <div className="pane">
-            <section className="overview" aria-busy={histogram.isPlaceholderData && !results.preview}>
-              <div className="bar">
-                <b data-testid="total">{counts && plural(counts.total, signal === "logs" ? "log" : "span")}</b>
-                <SoFar preview={results.preview} />
-                {counts && <Legend signal={signal} counts={counts} onNarrow={narrow} />}
-                <span className="grow" />
-                <button
-                  className="quiet small wide-only roomy-only"
-                  aria-pressed={Boolean(spike) && !showsSuspects}
-                  disabled={!spike && !suggested(false)}
-                  title="Compare the spike's fields with those of the time around it (d)"
-                  onClick={() => togglePanel(false)}
-                >
-                  What is different?
-                </button>
-                <button
-                  className={spike ? "small" : "primary small"}
-                  aria-pressed={showsSuspects}
-                  disabled={!spike && !suggested(true)}
-                  title="Name the services that most likely caused the spike (c)"
-                  onClick={() => togglePanel(true)}
-                >
-                  <Icon name="spike" />
-                  Find the cause
-                </button>
-              </div>
-              {histogram.error ? (
-                <Failure error={histogram.error} />
-              ) : counts ? (
-                <Histogram counts={counts} marked={spike?.interval} onCompare={compare} />
-              ) : (
-                <Loading>Counting</Loading>
-              )}
-            </section>
-            <div className="bar result-tools result-tabs">
-              <Choice label="Results as" look="tabs" value={shown} options={tabs} onChange={show} />
-              <SoFar preview={searching} />
-              <span className="grow" />
-              {shown === "rows" && !searching && rows.length > 0 && (
-                <RowTools signal={signal} query={query} results={results} />
-              )}
-            </div>
-            {isLive && shown !== "rows" && (
-              <p className="aside">
-                This tab is not live: it is as of when the search began, and so is a link to it. Press r to count again.
-              </p>
-            )}
-            {late > 0 && shown === "rows" && (
-              <p className="aside" role="note">
-                The list has {plural(late, "late row")} from before this range. A link reaches back that far, so it also
-                has any other rows of that time.
-              </p>
-            )}
-            <div className="pane" aria-busy={isReplacing}>
-              {rows.length === 0 && !isLive && !searching && !(shown === "chart" && params.week) ? (
-                <NoMatches signal={signal} query={query} range={range}>
-                  <Hints scope={pinned} />
-                </NoMatches>
-              ) : shown === "patterns" ? (
-                <Patterns scope={still} elapsed={first && elapsed(first)} onNarrow={narrow} />
-              ) : shown === "latency" ? (
-                <Heatmap
-                  scope={pinned}
-                  counts={histogram.isPlaceholderData ? undefined : histogram.data}
-                  marked={spike && [spike.interval, band]}
-                  onSelect={(interval, band) => compare(interval, true, band)}
-                />
-              ) : shown === "chart" ? (
-                <StatsView
-                  scope={tableScope}
-                  now={table}
-                  elapsed={first && elapsed(first)}
-                  query={query}
-                  fields={results.fields.data?.fields ?? []}
-                  onCompare={compare}
-                />
-              ) : (
-                <RowList
-                  key={JSON.stringify(pinned)}
-                  signal={signal}
-                  query={query}
-                  results={results}
-                  columns={columns}
-                  wraps={Boolean(params.wrap) || matchMedia("(width < 720px)").matches}
-                  selected={selected}
-                  onSelect={select}
-                />
-              )}
-            </div>
-          </div>
-          {params.row ? (
-            <RowPanel
-              scope={scope}
-              rowKey={params.row}
-              loaded={rows[selected]}
+      <Caveats answers={answers}>
+        {failure ? (
+          <Refusal query={scope.query} error={failure} />
+        ) : !pages.data && !searching ? (
+          <Loading>Searching</Loading>
+        ) : isStoreEmpty && rows.length === 0 ? (
+          <Welcome />
+        ) : (
+          <div className="panes explore">
+            <FieldList
+              scope={pinned}
+              isLive={isLive}
+              isOfOneService={[...splitTerms(query), ...filters].some((term) => /^service:[^(*/]+$/.test(term))}
+              fields={results.fields}
+              hidden={parsedNames(rows[0]).map(withoutSource)}
               columns={columns}
               onNarrow={narrow}
               onToggleColumn={toggleColumn}
             />
-          ) : (
-            spike && (
-              <SpikePanel
-                scope={pinned}
-                counts={counts}
-                spike={spike.range}
-                band={band}
-                showsSuspects={showsSuspects}
+            <div className="pane">
+              <section className="overview" aria-busy={histogram.isPlaceholderData && !results.preview}>
+                <div className="bar">
+                  <b data-testid="total">{counts && plural(counts.total, signal === "logs" ? "log" : "span")}</b>
+                  <SoFar preview={results.preview} />
+                  {counts && <Legend signal={signal} counts={counts} onNarrow={narrow} />}
+                  <span className="grow" />
+                  <button
+                    className="quiet small wide-only roomy-only"
+                    aria-pressed={Boolean(spike) && !showsSuspects}
+                    disabled={!spike && !suggested(false)}
+                    title="Compare the spike's fields with those of the time around it (d)"
+                    onClick={() => togglePanel(false)}
+                  >
+                    What is different?
+                  </button>
+                  <button
+                    className={spike ? "small" : "primary small"}
+                    aria-pressed={showsSuspects}
+                    disabled={!spike && !suggested(true)}
+                    title="Name the services that most likely caused the spike (c)"
+                    onClick={() => togglePanel(true)}
+                  >
+                    <Icon name="spike" />
+                    Find the cause
+                  </button>
+                </div>
+                {histogram.error ? (
+                  <Failure error={histogram.error} />
+                ) : counts ? (
+                  <Histogram counts={counts} marked={spike?.interval} onCompare={compare} />
+                ) : (
+                  <Loading>Counting</Loading>
+                )}
+              </section>
+              <div className="bar result-tools result-tabs">
+                <Choice label="Results as" look="tabs" value={shown} options={tabs} onChange={show} />
+                <SoFar preview={searching} />
+                <span className="grow" />
+                {shown === "rows" && !searching && rows.length > 0 && (
+                  <RowTools signal={signal} query={query} results={results} />
+                )}
+              </div>
+              {isLive && shown !== "rows" && (
+                <p className="aside">
+                  This tab is not live: it is as of when the search began, and so is a link to it. Press r to count
+                  again.
+                </p>
+              )}
+              {late > 0 && shown === "rows" && (
+                <p className="aside" role="note">
+                  The list has {plural(late, "late row")} from before this range. A link reaches back that far, so it
+                  also has any other rows of that time.
+                </p>
+              )}
+              <div className="pane" aria-busy={isReplacing}>
+                {rows.length === 0 && !isLive && !searching && !(shown === "chart" && params.week) ? (
+                  <NoMatches signal={signal} query={query} range={range}>
+                    <Hints scope={pinned} />
+                  </NoMatches>
+                ) : shown === "patterns" ? (
+                  <Patterns scope={still} elapsed={first && elapsed(first)} onNarrow={narrow} />
+                ) : shown === "latency" ? (
+                  <Heatmap
+                    scope={pinned}
+                    counts={histogram.isPlaceholderData ? undefined : histogram.data}
+                    marked={spike && [spike.interval, band]}
+                    onSelect={(interval, band) => compare(interval, true, band)}
+                  />
+                ) : shown === "chart" ? (
+                  <StatsView
+                    scope={tableScope}
+                    now={table}
+                    elapsed={first && elapsed(first)}
+                    query={query}
+                    fields={results.fields.data?.fields ?? []}
+                    onCompare={compare}
+                  />
+                ) : (
+                  <RowList
+                    key={JSON.stringify(pinned)}
+                    signal={signal}
+                    query={query}
+                    results={results}
+                    columns={columns}
+                    wraps={Boolean(params.wrap) || matchMedia("(width < 720px)").matches}
+                    selected={selected}
+                    onSelect={select}
+                  />
+                )}
+              </div>
+            </div>
+            {params.row ? (
+              <RowPanel
+                scope={scope}
+                rowKey={params.row}
+                loaded={rows[selected]}
+                columns={columns}
                 onNarrow={narrow}
-                onCompare={compare}
+                onToggleColumn={toggleColumn}
               />
-            )
-          )}
-        </div>
-      )}
+            ) : (
+              spike && (
+                <SpikePanel
+                  scope={pinned}
+                  counts={counts}
+                  spike={spike.range}
+                  band={band}
+                  showsSuspects={showsSuspects}
+                  onNarrow={narrow}
+                  onCompare={compare}
+                />
+              )
+            )}
+          </div>
+        )}
+      </Caveats>
       <StatusBar
         results={results}
         isLive={isLive}
@@ -327,8 +330,9 @@ interface StatusProps {
 
 function StatusBar({ results, isLive, isComparing, shown, linked, answer }: StatusProps) {
   const to = usePastEnd(linked);
-  const sql = linked && answer && to && sqlWithin(answer, linked.from, to);
   const { first, rows, counts, histogram, tail, answers } = results;
+  const statement = linked && answer && to && sqlWithin(answer, linked.from, to);
+  const sql = statement && shown === "rows" ? sqlListing(statement, rows.length) : statement;
   return (
     <footer className="bar status-bar">
       {first && <span data-testid="loaded">{plural(rows.length, "row")} loaded</span>}
@@ -349,7 +353,7 @@ function StatusBar({ results, isLive, isComparing, shown, linked, answer }: Stat
           `${duration(counts.step_ms * 1e6)} a bar. ${isComparing ? "Drag to compare another stretch." : "Click or drag to zoom; hold Shift to compare."}`}
       </span>
       {sql && (
-        <Link to={{ view: "sql", params: { sql, snapshot: linked.snapshot?.toString() } }}>
+        <Link to={{ view: "sql", params: { sql, snapshot: linked?.snapshot } }}>
           {shown === "patterns" || shown === "latency" ? "Open the rows in SQL" : "Open in SQL"}
         </Link>
       )}

@@ -21,7 +21,7 @@ import { fromNanos, fullTime, spanLength, timeZone, toNanos } from "../time/form
 import { TracePreview } from "../trace/TracePreview";
 import { Choice } from "../ui/Choice";
 import { CopyButton } from "../ui/CopyButton";
-import { Caveats } from "../ui/Cost";
+import { Caveats } from "../ui/Caveats";
 import { Icon, IconButton } from "../ui/Icon";
 import { Failure, Loading, Notice } from "../ui/Notice";
 import { useShortcuts } from "../ui/shortcuts";

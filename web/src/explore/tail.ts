@@ -1,8 +1,9 @@
 // A live tail. The server's cursor is what makes it neither skip nor repeat: it moves only when an answer has arrived.
 
 import { useEffect, useState } from "react";
-import { ApiError, pause } from "../api/request";
+import { ApiError, pause, SILENT } from "../api/request";
 import { tail, type Row, type Scope, type SearchAnswer } from "../api/search";
+import { numberOf } from "../api/snapshot";
 import { tally, type Arrivals } from "../overview/counts";
 
 const ROWS_MAX = 50_000;
@@ -11,6 +12,10 @@ const BATCH_ROWS = 2_000;
 const PAUSE_MS = 500;
 const CATCH_UP_PAUSE_MS = 100;
 const RETRY_MS = 2_000;
+/** A node answers after this long even if nothing has arrived. */
+const WAIT_MS = 4_000;
+/** So a quiet service can be told from a node that hangs. */
+const SILENCE_MS = 2 * WAIT_MS;
 
 export interface Tail {
   /** The last to arrive comes first, so that a late record is seen too. */
@@ -44,13 +49,15 @@ async function follow(
   show: (tail: Tail) => void,
 ) {
   let state = NOTHING;
-  let position: { after?: number; cursor?: string } = { after: snapshot };
+  let position: { after?: number; cursor?: string } = { after: numberOf(snapshot) };
   while (!stop.aborted) {
     let pauseMs;
+    const silence = new ApiError(`This node has not answered for ${SILENCE_MS / 1000} seconds.`, SILENT, true);
+    const watch = setTimeout(() => show({ ...state, error: silence }), SILENCE_MS);
     try {
       const { rows, next, ...last } = await tail(
         // Only a row since `from` can show that a text which is no valid query is a pasted line.
-        { signal, query, filters, from, ...position, limit: BATCH_ROWS },
+        { signal, query, filters, from, ...position, limit: BATCH_ROWS, wait_ms: WAIT_MS },
         stop,
       );
       position = { cursor: next };
@@ -71,6 +78,8 @@ async function follow(
       show({ ...state, error });
       if (!error.retryable) return;
       pauseMs = RETRY_MS;
+    } finally {
+      clearTimeout(watch);
     }
     await pause(pauseMs);
   }

@@ -57,7 +57,7 @@ function rebased<T>(held?: Held<T>, stored?: T): Held<T> | undefined {
 export const useFollowed = <K extends api.Kind>(kind: K, id?: string) =>
   useSaved(kind, drafts.use()[`${kind}/${id ?? ""}`] ? undefined : POLL_MS);
 
-/** For a button that saves. Its first click may bring a conflict, which a double click would overrule unread. */
+/** For a button whose first click changes what a second would do: it may bring a conflict, or move the next row here. */
 export function ignoreSecondClick(event: Pick<UIEvent, "detail" | "preventDefault" | "stopPropagation">) {
   if (event.detail < 2) return;
   event.preventDefault();

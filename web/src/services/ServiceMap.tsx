@@ -2,7 +2,7 @@
 
 import type { Scope } from "../api/search";
 import { duration } from "../time/format";
-import { Caveats } from "../ui/Cost";
+import { Caveats } from "../ui/Caveats";
 import { Failure, Loading, Notice } from "../ui/Notice";
 import { percent, plural, rate, whole } from "../ui/numbers";
 import { changed, Link } from "../url/navigation";

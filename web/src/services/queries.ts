@@ -3,7 +3,7 @@
 import { keepPreviousData, skipToken, useQuery } from "@tanstack/react-query";
 import { useMemo } from "react";
 import { fetchCalls } from "../api/calls";
-import { orNewest, pause, TYPING_PAUSE_MS } from "../api/request";
+import { pause, TYPING_PAUSE_MS } from "../api/request";
 import { elapsed, histogram, pin, reachesAhead, rounded, type Scope } from "../api/search";
 import { runSql } from "../api/sql";
 import { refreshes } from "../url/route";
@@ -77,7 +77,7 @@ function sqlQuery(scope: Scope | undefined, sqlOf: ((scope: Scope) => string) | 
     await pause(pauseMs);
     const { snapshot, allow_partial, until } = scope!;
     const ended = reachesAhead(scope!) ? { sql: sqlOf!({ ...scope!, to: until }) } : {};
-    return { scope, ...(await orNewest({ sql: sql!, snapshot, allow_partial }, (it) => runSql(it, signal), ended)) };
+    return { scope, ...(await runSql({ sql: sql!, snapshot, allow_partial }, signal, ended)) };
   };
   return { queryKey: ["health", scope, sql], queryFn: sql ? ask : skipToken } as const;
 }

@@ -1,14 +1,14 @@
 import "./sql.css";
 import { skipToken, useQuery } from "@tanstack/react-query";
 import { useState } from "react";
-import { orNewest } from "../api/request";
 import { runSql } from "../api/sql";
 import { ExportButton } from "../table/ExportButton";
 import { ResultChart } from "../table/ResultChart";
 import { ResultTable } from "../table/ResultTable";
 import { useSorted } from "../table/sorting";
+import { Caveats } from "../ui/Caveats";
 import { Choice } from "../ui/Choice";
-import { Caveats, Cost } from "../ui/Cost";
+import { Cost } from "../ui/Cost";
 import { Icon } from "../ui/Icon";
 import { Failure, Loading, Notice } from "../ui/Notice";
 import { plural } from "../ui/numbers";
@@ -26,6 +26,12 @@ const EXAMPLES = {
   "Lines with a word": `SELECT time, service, trace_id, body\nFROM logs\nWHERE has_token(body, 'timeout') AND ${LAST_HOUR}\nORDER BY time DESC LIMIT 100`,
 };
 
+/** As `level >= 'WARN'` and `level = 'error'` do. In a search both go by severity. */
+const comparesLevelsAsText = (sql: string) =>
+  [...sql.matchAll(/\blevel"?\s*(?:(<=?(?!>)|>=?|between)|=|<>|!=|(?:not\s+)?in\s*\()\s*'(\w+)'/gi)].some(
+    ([, order, name = ""]) => order || name !== name.toUpperCase(),
+  );
+
 export default function SqlView() {
   const { params } = useRoute();
   const [sql, snapshot, round] = [params.sql ?? "", snapshotOf(params), refreshes.use()];
@@ -37,7 +43,7 @@ export default function SqlView() {
   const request = sql && cancelled !== attempt ? { sql, snapshot, allow_partial: Boolean(params.partial) } : undefined;
   const { data, error, isFetching } = useQuery({
     queryKey: ["sql", request, round],
-    queryFn: request ? ({ signal }) => orNewest(request, (it) => runSql(it, signal)) : skipToken,
+    queryFn: request ? ({ signal }) => runSql(request, signal) : skipToken,
   });
   const { table, ...sorting } = useSorted(data);
   const run = () => askAgain({ sql: draft });
@@ -69,6 +75,12 @@ export default function SqlView() {
         <ExportButton table={table && (() => table)} answers={[data]} />
       </div>
       <Caveats answers={[data]} />
+      {data && comparesLevelsAsText(sql) && (
+        <p className="aside" role="note">
+          In SQL a level is a text in capitals, which compares by the alphabet. For warnings and worse, write{" "}
+          <code>level IN ('WARN', 'ERROR', 'FATAL')</code>.
+        </p>
+      )}
       {error ? (
         <Failure error={error} />
       ) : isFetching ? (

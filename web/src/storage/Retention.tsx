@@ -170,6 +170,12 @@ function Confirmation({ change, losses, onClose, onChanged }: Props) {
           ))}
           {changes.length === 0 && <li>These are the rules in force, so there is nothing to change.</li>}
         </ul>
+        {losses.unreachable_rules?.map(({ query, retention }, index) => (
+          <p key={index} className="bad" role="alert">
+            The rule <span className="mono">{query || "for all records"}</span> would never keep anything for{" "}
+            {retention}, since earlier rules match all its records. Move it up.
+          </p>
+        ))}
         {losses.records === 0 ? (
           <p>No record that is stored now would be removed at once.</p>
         ) : (
@@ -196,13 +202,14 @@ function Confirmation({ change, losses, onClose, onChanged }: Props) {
           </>
         )}
         <Refused error={saving.error} />
+        {isConflict(saving.error) && <p>Cancel shows their changes with yours, to be previewed again.</p>}
         <div className="rule-row">
           <button disabled={saving.isPending} onClick={onClose}>
             Cancel
           </button>
           <button
             className={losses.records ? "destroys" : "primary"}
-            disabled={saving.isPending || changes.length === 0}
+            disabled={saving.isPending || changes.length === 0 || isConflict(saving.error)}
             onClick={() => saving.mutate(change)}
           >
             Change it

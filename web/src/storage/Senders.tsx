@@ -2,7 +2,9 @@
 
 import { useMutation, useQuery } from "@tanstack/react-query";
 import { useState } from "react";
+import { values } from "../api/search";
 import * as api from "../api/storage";
+import { ignoreSecondClick } from "../saved/drafts";
 import { fullTime, timeZone } from "../time/format";
 import { Choice } from "../ui/Choice";
 import { bytes } from "../ui/numbers";
@@ -42,6 +44,13 @@ export function Senders() {
           <li key={name}>
             <b className="grow clip">{name}</b>
             {status?.refused_services.includes(name) && <span className="bad">being refused</span>}
+            {mutes
+              ?.filter((it) => it.service === name)
+              .map(({ id, level }) => (
+                <span key={id} className="bad">
+                  muted: {levels(level)} are being lost
+                </span>
+              ))}
             {heaviest.has(name) && <span>{bytes(heaviest.get(name)!)}</span>}
             <button aria-label={`Choose ${name}`} onClick={() => setService(name)}>
               Mute…
@@ -52,7 +61,16 @@ export function Senders() {
       </ul>
       <h3>Mutes</h3>
       <p className="muted">A mute rejects a service's new logs, and they are lost. What is stored already stays.</p>
-      <div className="rule-row">
+      <form
+        className="rule-row"
+        onSubmit={(event) => {
+          event.preventDefault();
+          // A name that was chosen from the list is exact, even if it has spaces around it.
+          change.mutate(() =>
+            api.mute({ service: names.includes(service) ? service : service.trim(), level, for: length }),
+          );
+        }}
+      >
         <input
           className="grow mono"
           aria-label="Service to mute"
@@ -73,14 +91,10 @@ export function Senders() {
           onChange={setLevel}
         />
         <Choice label="For" value={length} options={["15m", "1h", "1d"].map((it) => [it, it])} onChange={setLength} />
-        <button
-          className="primary"
-          disabled={change.isPending || !service}
-          onClick={() => change.mutate(() => api.mute({ service, level, for: length }))}
-        >
+        <button className="primary" disabled={change.isPending || !service.trim()} onClickCapture={ignoreSecondClick}>
           Reject {levels(level)}
         </button>
-      </div>
+      </form>
       <Refused error={change.error} />
       <ul className="saved-list" aria-label="Mutes">
         {mutes?.map(({ id, service, level, until }) => (
@@ -89,7 +103,12 @@ export function Senders() {
             <span className="grow muted">
               {levels(level)}, until {fullTime(Date.parse(until), zone).replace(/\.\d+$/, "")}
             </span>
-            <button disabled={change.isPending} onClick={() => change.mutate(() => api.lift(id))}>
+            {!names.includes(service) && <IfUnknown service={service} />}
+            <button
+              disabled={change.isPending}
+              onClickCapture={ignoreSecondClick}
+              onClick={() => change.mutate(() => api.lift(id))}
+            >
               Lift
             </button>
           </li>
@@ -97,5 +116,21 @@ export function Senders() {
         {mutes?.length === 0 && <li className="muted">None</li>}
       </ul>
     </>
+  );
+}
+
+/** A mute takes a name exactly, so a slip in it would otherwise look like a mute that works. */
+function IfUnknown({ service }: { service: string }) {
+  // Further back than a mute lasts, since a muted service may have no later logs.
+  const asked = { signal: "logs", query: "", from: "now-8d", round: true, field: "service", prefix: service } as const;
+  const { data } = useQuery({
+    queryKey: ["known service", service, refreshes.use()],
+    queryFn: ({ signal }) => values({ ...asked, limit: 1000 }, signal),
+  });
+  if (!data || data.more || data.values.some((it) => it.value === service)) return null;
+  return (
+    <span className="bad" role="alert">
+      No log of the last 8 days has exactly this service, so it may mute nothing
+    </span>
   );
 }

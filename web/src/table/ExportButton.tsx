@@ -1,6 +1,6 @@
 import { useEffect, useRef, useState } from "react";
 import type { Table } from "../api/sql";
-import type { Flaws } from "../ui/Cost";
+import type { Flaws } from "../ui/Caveats";
 import { Icon } from "../ui/Icon";
 import { plural } from "../ui/numbers";
 import { useRoute } from "../url/navigation";

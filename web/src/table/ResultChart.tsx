@@ -104,8 +104,9 @@ function LinePanel({
   const chosenZone = timeZone.use();
   const zone = chart.isWallClock ? "utc" : chosenZone;
   const isPart = (ms?: number) => isPartOfStep(ms, stepMs, elapsed);
-  const areSeverities = lines.every(({ name }) => SEVERITIES.includes(name));
-  const colors = lines.map(({ name, color }) => (areSeverities ? severityColor(name) : seriesColor(color)));
+  const severities = lines.map(({ name }) => (name === "NULL" ? "NONE" : name));
+  const areSeverities = severities.every((it) => SEVERITIES.includes(it));
+  const colors = lines.map(({ color }, at) => (areSeverities ? severityColor(severities[at]!) : seriesColor(color)));
   const heights = useMemo(() => lines.map(({ cells }) => cells.map(heightOf)), [chart]);
   // Part of a step has fewer rows than a whole one, so a line to it would show a fall that is not there.
   const isJoined = (values: (number | null)[], at: number) =>
@@ -235,13 +236,15 @@ function BarChart({ chart: { labels, measures, omitted } }: { chart: Bars }) {
       <div className="bars" style={{ "--measures": measures.length } as CSSProperties}>
         <span />
         {measures.map(({ title }, column) => (
-          <h3 key={column} className="clip">
+          <h3 key={column} className="clip" title={title}>
             {title}
           </h3>
         ))}
         {labels.map((label, row) => (
           <Fragment key={row}>
-            <span className="clip">{label}</span>
+            <span className="clip" title={label}>
+              {label}
+            </span>
             {measures.map((measure, column) => bar(measure, column, row))}
           </Fragment>
         ))}

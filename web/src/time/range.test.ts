@@ -47,8 +47,8 @@ test.each([
   [{ from: "now-2h", to: "now-1h" }, false],
   [{ from: "2020-01-01T04:01:07Z", to: "now" }, false],
   [{ from: at("04:01"), to: at("09:01") }, false],
-  [{ from: at("04:01"), to: at("09:01"), snapshot: 7 }, true],
-  [{ from: at("04:01"), to: "2027-01-01T09:01:00.000000001Z", snapshot: 7 }, false],
+  [{ from: at("04:01"), to: at("09:01"), snapshot: "7" }, true],
+  [{ from: at("04:01"), to: "2027-01-01T09:01:00.000000001Z", snapshot: "7" }, false],
 ])("whether %j may be rounded", (range, may) => expect(mayRound(range)).toBe(may));
 
 test("a stretch of a chart stays within its answer's bounds, to the nanosecond", () => {

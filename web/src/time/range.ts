@@ -38,7 +38,7 @@ const ROUND_MS = 10_000;
  * Whether the server may round a range, which makes counts far cheaper. It may if that moves no time that a person
  * chose: for "the last hour", and for round bounds with their snapshot, which it leaves as they are.
  */
-export function mayRound({ from = "now-1h", to = "now", snapshot }: Partial<Range> & { snapshot?: number }): boolean {
+export function mayRound({ from = "now-1h", to = "now", snapshot }: Partial<Range> & { snapshot?: string }): boolean {
   const { fromMs, toMs } = resolve({ from, to }, Date.now());
   const isRound = (end: string) => parseTime(end, "utc") % ROUND_MS === 0 && !/\.\d*[1-9]/.test(end);
   // Round bounds mean bars of 10 s or more, which would not do for someone who has zoomed in to seconds.

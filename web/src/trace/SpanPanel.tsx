@@ -8,7 +8,7 @@ import { term } from "../records/query";
 import { itemProperties, propertiesOf } from "../records/row";
 import { duration, spanLength } from "../time/format";
 import { absolute } from "../time/range";
-import { Caveats } from "../ui/Cost";
+import { Caveats } from "../ui/Caveats";
 import { IconButton } from "../ui/Icon";
 import { Failure, Loading } from "../ui/Notice";
 import { percent, whole } from "../ui/numbers";

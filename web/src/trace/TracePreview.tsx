@@ -1,6 +1,6 @@
 import { ApiError } from "../api/request";
 import { duration } from "../time/format";
-import { Caveats } from "../ui/Cost";
+import { Caveats } from "../ui/Caveats";
 import { Failure, Loading, Notice } from "../ui/Notice";
 import { plural } from "../ui/numbers";
 import { navigate } from "../url/navigation";

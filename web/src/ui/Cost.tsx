@@ -1,9 +1,8 @@
-// What answers say about themselves: what they cost, and whether they can be trusted.
+// What answers cost, and how far they have got.
 
 import type { Answer } from "../api/request";
 import { useStatus } from "../api/status";
 import { clock, day, duration, period, timeZone } from "../time/format";
-import { Icon } from "./Icon";
 import { bytes, plural } from "./numbers";
 
 /** The answers behind one result. Those still on their way are undefined. */
@@ -46,51 +45,5 @@ export function SoFar({ preview }: { preview?: { progress: number } }) {
         <span className="spinner" /> so far: {Math.floor(preview.progress * 100)}% searched
       </span>
     )
-  );
-}
-
-/** What can be amiss with an answer. */
-export type Flaws = Partial<Pick<Answer, "partial" | "stale" | "isRenewed" | "ends_early" | "starts_late" | "muted">>;
-
-export function Caveats({ answers }: { answers: (Flaws | undefined)[] }) {
-  const muted = new Set(answers.flatMap((answer) => answer?.muted ?? []).map((mute) => mute.service));
-  return (
-    <>
-      {muted.size > 0 && (
-        <p className="aside" role="note">
-          Logs may be missing, since these services were muted within this range: {[...muted].join(", ")}.
-        </p>
-      )}
-      {answers.some((answer) => answer?.isRenewed) && (
-        <p className="aside" role="note">
-          The snapshot has expired. These are the same times as they are stored now, with any records that arrived
-          since.
-        </p>
-      )}
-      {answers.some((answer) => answer?.ends_early) && (
-        <p className="aside" role="note">
-          Stratum is busy, so this range ends up to a minute before now. For the newest records use Live, or type the
-          times.
-        </p>
-      )}
-      {answers.some((answer) => answer?.starts_late) && (
-        <p className="aside" role="note">
-          The search names earlier times than this range, which leaves them out. Choose a longer range to see them.
-        </p>
-      )}
-      {answers.some((answer) => answer?.partial) && (
-        <div className="caveat partial" role="alert">
-          <Icon name="warning" />
-          <b>Partial result.</b> Some data could not be read, so records are missing and counts are too low.
-        </div>
-      )}
-      {answers.some((answer) => answer?.stale) && (
-        <div className="caveat stale" role="alert">
-          <Icon name="warning" />
-          <b>Stale result.</b> This node is cut off from the others or cannot tell the time, so the newest records may
-          be missing. Try another node, or absolute times.
-        </div>
-      )}
-    </>
   );
 }

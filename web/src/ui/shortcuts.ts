@@ -6,7 +6,7 @@ export function useShortcuts(actions: Record<string, (() => void) | undefined>) 
     const action = actions[event.key];
     if (!action || event.defaultPrevented || event.metaKey || event.ctrlKey || event.altKey) return;
     const target = event.composedPath()[0] as Element;
-    if (target.closest("input, textarea, select, [contenteditable], dialog")) return;
+    if (target.closest("input, textarea, select, [contenteditable]") || document.querySelector("dialog[open]")) return;
     if (event.key === "Enter" && target.closest("button, a, summary")) return;
     event.preventDefault();
     action();

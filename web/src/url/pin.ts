@@ -4,13 +4,14 @@
 // `range` remembers it. Asking again, or for something new, drops the pin.
 
 import { reachesAhead } from "../api/search";
+import { isSnapshot, type Snapshot } from "../api/snapshot";
 import { isServerTime, shortTime } from "../time/format";
 import { isRelative, rangeOf, type Bounds, type Range } from "../time/range";
 import type { Params } from "./route";
 
-export type Pin = Bounds & { snapshot?: number; until?: string };
+export type Pin = Bounds & { snapshot?: Snapshot; until?: string };
 
-export const snapshotOf = ({ snapshot = "" }: Params) => (/^\d{1,16}$/.test(snapshot) ? Number(snapshot) : undefined);
+export const snapshotOf = ({ snapshot = "" }: Params) => (isSnapshot(snapshot) ? snapshot : undefined);
 
 /** What a search needs of a pinned address, besides its range. */
 export const heldBy = ({ until = "", ...params }: Params) => ({
@@ -29,7 +30,7 @@ export function readRange(text = ""): Range | undefined {
 export const fixedTo = ({ from, to, snapshot, until }: Pin): Params => ({
   from: from ? shortTime(from) : undefined,
   to: to && to !== "now" ? shortTime(to) : undefined,
-  snapshot: snapshot?.toString(),
+  snapshot,
   until: reachesAhead({ from, to, until }) ? until : undefined,
   range: undefined,
 });

@@ -266,6 +266,8 @@ struct Preview {
     replaces: InForce,
     /// The rules in force that the change lacks.
     removed_rules: Vec<Rule>,
+    /// The change's rules that would apply to no record, since earlier ones match all that they do.
+    unreachable_rules: Vec<Rule>,
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -325,6 +327,9 @@ async fn preview(
             grace: humantime::format_duration(catalog.settings().grace).to_string(),
             removed_rules: (current.rules.iter().filter(|it| !policy.rules.contains(it)))
                 .cloned()
+                .map_into()
+                .collect(),
+            unreachable_rules: (policy.unreachable_rules().into_iter().cloned())
                 .map_into()
                 .collect(),
             replaces: current.clone().into(),

@@ -307,6 +307,8 @@ impl Way {
         }
         let removed = rules_of(&preview["removed_rules"])
             .map(|it| format!("\nIt would remove the rule {it}"));
+        let unreachable = rules_of(&preview["unreachable_rules"])
+            .map(|it| format!("\nThe rule {it} would never apply, since earlier ones match first"));
         let records = |of: &Value| counted(of["records"].as_u64().unwrap_or_default(), "record");
         let text = |value: &Value| inert(value.as_str().unwrap_or_default());
         let all = preview["services"]
@@ -328,7 +330,7 @@ impl Way {
             records(&preview),
             size(preview["bytes"].as_u64().unwrap_or_default()),
             text(&preview["grace"]),
-            String::from_iter(lines.chain(more).chain(removed)),
+            String::from_iter(lines.chain(more).chain(removed).chain(unreachable)),
         ))
     }
 
