@@ -179,6 +179,7 @@ These eight, in order, explain why Stratum has its shape.
 | [sign-on.md](sign-on.md), [node-keys.md](node-keys.md), [audit-trail.md](audit-trail.md) | one place for limits to services; a node proves that it can write the bucket; a trail that keeps no value |
 | [sessions-after-a-restore.md](sessions-after-a-restore.md) | why a restore ends all sessions, and how without any node's clock |
 | [masking.md](masking.md) | masking on the node: hashes that give no card away, and retries across a change of the setting |
+| [masking-rules.md](masking-rules.md) | where a value ends, and which fields lose what their line loses |
 | [purge-sweeps.md](purge-sweeps.md), [card-masking.md](card-masking.md) | what a purge erases beside records, and what it reports; a check digit in regular expressions |
 | [idle-rules.md](idle-rules.md) | a rule has a floor only once the leader has read a row below it |
 | [purges.md](purges.md), [retention-rules.md](retention-rules.md), [usage.md](usage.md) | a tombstone for each row; classes that expire without a rewrite; exact counts times sampled sizes |

@@ -150,6 +150,15 @@ impl Connection {
     }
 }
 
+/// What a node takes in an export.
+#[derive(Clone, Copy)]
+pub struct Takes {
+    /// How old a log may be.
+    pub age_max: Duration,
+    /// Whether a line that has no name may come with its text.
+    pub texts_of_pipes: bool,
+}
+
 impl Client {
     /// For a sender that could only drop what a node refuses. A log from a clock that is over a day ahead then
     /// gets the time of its arrival.
@@ -315,19 +324,23 @@ impl Client {
         )))
     }
 
-    /// Whether a node takes such exports with this key, or will once it is less busy. The inner result is how
-    /// old a log may be, or why it is busy.
-    pub async fn probe_exports(&self, empty: Bytes, key: Option<&str>) -> Result<Result<Duration>> {
+    /// Whether a node takes such exports with this key, or will once it is less busy. The inner result is what
+    /// it takes, or why it is busy.
+    pub async fn probe_exports(&self, empty: Bytes, key: Option<&str>) -> Result<Result<Takes>> {
         let response = self.start_export(empty, key).await?;
         let will_pass = response.headers().contains_key("retry-after");
         let age_max = response.headers().get("stratum-age-max");
         let age_max = age_max.and_then(|it| it.to_str().ok()?.parse().ok());
+        // A proxy may drop the headers.
+        let takes = Takes {
+            age_max: Duration::from_secs(age_max.unwrap_or(86_400)),
+            texts_of_pipes: response.headers().contains_key("stratum-takes-texts"),
+        };
         match self.finish_export(response, key).await {
             Err(Failure::Unavailable(why)) if will_pass && !why.contains(LACKS_ROLE) => {
                 Ok(Err(Failure::Unavailable(why)))
             }
-            // A proxy may drop the header.
-            outcome => outcome.map(|_| Ok(Duration::from_secs(age_max.unwrap_or(86_400)))),
+            outcome => outcome.map(|_| Ok(takes)),
         }
     }
 

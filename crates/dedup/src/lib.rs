@@ -55,7 +55,7 @@ pub use matches::Match;
 pub use receipt::{Notes, Receipt};
 pub use record_ids::{
     Identity, IdentityBuilder, Join, Part, Shape, Side, TooManyIds,
-    line::{line_name, named_line, strip_line},
+    line::{line_name, named_line, strip_line, take_text_of_line},
     tombstone_delivery,
 };
 pub use seal::{Sealer, Unsealed};

@@ -7,6 +7,7 @@
 //! Invariant: none fails on a row. What is not there is NULL. Each costs time in proportion to the
 //! value, and gives a text that is not much longer.
 
+pub mod cards;
 mod duration;
 mod json;
 mod logfmt;
@@ -31,7 +32,7 @@ use stratum_patterns::{LINE_BREAK, PatternList};
 
 pub use self::{
     duration::as_duration,
-    logfmt::fields as logfmt_fields,
+    logfmt::{fields as logfmt_fields, written_fields as written_logfmt_fields},
     members::{EVERY_KEY, Member, for_each_leaf, members_of_line, members_of_value, union_of},
     number::{EXACT_FLOAT_MAX, Number, as_number},
     quantity::{NAMED_UNITS, Quantity, unit_of},
@@ -77,6 +78,8 @@ pub enum Extraction {
     Lot,
     /// The first number of a payment card in the text, as masking finds them.
     CardNumber,
+    /// The same in the names and values of JSON that a node has written: attributes, events or links.
+    CardNumberInJson,
 }
 
 // Nodes share scans, so whoever changes what one of these gives must raise `scan::STATES_VERSION`.
@@ -94,6 +97,7 @@ stratum_wire::oneof!(Extraction {
     11 Level,
     12 AsJson,
     270 CardNumber,
+    271 CardNumberInJson,
 });
 
 impl Extraction {
@@ -146,7 +150,7 @@ impl Extraction {
             Self::Duration(_) => "duration_text",
             Self::Level => "level_name",
             Self::Lot => "md5",
-            Self::CardNumber => "card_number",
+            Self::CardNumber | Self::CardNumberInJson => "card_number",
         }
     }
 
@@ -165,6 +169,7 @@ impl Extraction {
             | Self::Nanoseconds
             | Self::Level
             | Self::CardNumber
+            | Self::CardNumberInJson
             | Self::Lot => Vec::new(),
             Self::FirstPattern(text)
             | Self::Json(text)
@@ -250,7 +255,8 @@ impl Extractor {
                 Extraction::Nanoseconds => as_duration(text).map(|it| it.to_string().into()),
                 Extraction::Duration(unit) => duration::in_unit(text, unit).map(Cow::Owned),
                 Extraction::Level => Level::from_text(text).map(|it| it.name().into()),
-                Extraction::CardNumber => stratum_mask::first_card(text).map(Cow::Borrowed),
+                Extraction::CardNumber => cards::first_card(text).map(Cow::Borrowed),
+                Extraction::CardNumberInJson => cards::first_card_in_json(text).map(Cow::Owned),
                 Extraction::Lot => Some(lot_of(text).into()),
             }));
         }

@@ -33,9 +33,14 @@ fn plain_field<'t>(text: &'t str, key: &str) -> Option<Cow<'t, str>> {
 
 /// Each key with its value, but for the parameters of URLs. The `text` must have no colours.
 pub fn fields(text: &str) -> impl Iterator<Item = (&str, Cow<'_, str>)> {
+    written_fields(text).map(|(key, value, _)| (key, value))
+}
+
+/// The same, and each value as it is written, with its quotes.
+pub fn written_fields(text: &str) -> impl Iterator<Item = (&str, Cow<'_, str>, &str)> {
     pairs(text).filter_map(|(before, value)| {
         let (before, key) = before.split_at(before.trim_end_matches(is_in_key).len());
-        (!key.is_empty() && !before.ends_with(['?', '&'])).then(|| (key, value_of(value)))
+        (!key.is_empty() && !before.ends_with(['?', '&'])).then(|| (key, value_of(value), value))
     })
 }
 

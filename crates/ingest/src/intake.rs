@@ -280,6 +280,7 @@ impl Intake {
         log: &mut Log,
         additions: &Additions,
     ) -> Result<(), WriteError> {
+        let line = stratum_dedup::take_text_of_line(log);
         let (time, verdict) = self.begin_log(origin, log, additions.level)?;
         self.identity.add_log(origin, log, time, verdict);
         let name = (self.identity.sealer()).and_then(|it| Some((line_name(log)?.to_owned(), it)));
@@ -293,17 +294,18 @@ impl Intake {
             origin,
             time,
             verdict,
-            Record::Log(log, additions, is_time_observed),
+            Record::Log(log, additions, is_time_observed, line.as_deref()),
         )
     }
 
     /// Stores `row`, under the identity of what was `sent` from that source. The row cannot give that back, so its
-    /// ids are kept for as long as it is.
+    /// ids are kept for as long as it is. If its body is only the message of a `line`, masking judges that too.
     pub fn push_rewritten_log(
         &mut self,
         (source, sent): (&Origin, Sent),
         origin: &Origin,
         mut row: Log,
+        line: Option<&str>,
     ) -> Result<Verdict, WriteError> {
         let (time, verdict) = self.begin_log(origin, &row, None)?;
         let sent = match sent {
@@ -320,7 +322,7 @@ impl Intake {
             origin,
             time,
             verdict,
-            Record::Log(&row, &Additions::default(), false),
+            Record::Log(&row, &Additions::default(), false, line),
         )?;
         Ok(verdict)
     }
@@ -543,6 +545,9 @@ impl Intake {
                 mask.pass_over(origin, record);
             }
             return self.charge();
+        }
+        if (self.mask.as_mut()).is_some_and(|it| it.changes_host(origin, record)) {
+            (self.builder_has_resource, self.builder_has_scope) = (false, false);
         }
         let mask = self.mask.as_mut().filter(|_| !self.builder_has_scope);
         let masked_origin = mask.and_then(|it| it.set_origin(origin));

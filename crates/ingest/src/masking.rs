@@ -7,20 +7,30 @@
 //!    tombstones by what was sent (`row_finder`).
 //! 3. The stored row gets a *seal* of that one, which stands for it in later comparisons (`stratum_dedup::Sealer`).
 
+mod open_values;
 mod service;
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
 use stratum_catalog::TenantRules;
 use stratum_dedup::{Fingerprinter, Sealer, StoredRowIds};
 use stratum_format::{Additions, Row, Rows, RowsBuilder, Seal, Tombstone};
-use stratum_mask::{Kinds, MARK_KEY, Masker, OpenValue, Scanner, reveals_masked_text};
-use stratum_model::{Attributes, Log, Masking, Origin, Signal, Span, Tenant, Value};
+use stratum_logql::stored::{PUSHED_HOST, PUSHED_KEYS, listed_key, pushed_keys};
+use stratum_mask::{Kinds, MARK_KEY, Masker, STARS, Scanner};
+use stratum_model::{Log, Masking, Origin, Signal, Span, Tenant, Value, attribute};
 
-use self::service::mask_origin;
 pub(crate) use self::service::stored_names;
+use self::{
+    open_values::{OpenValues, Writer},
+    service::mask_origin,
+};
 use crate::{WriteError, row_finder::fingerprint};
+
+const HOST_KEY: &str = "host.name";
 
 /// The last masking that each tenant has had, compiled.
 #[derive(Default)]
@@ -48,15 +58,15 @@ impl Maskers {
 /// A record that is about to become a row.
 #[derive(Clone, Copy)]
 pub(crate) enum Record<'r, 'a> {
-    /// And whether its time is its observed time.
-    Log(&'r Log<'a>, &'r Additions<'a>, bool),
+    /// And whether its time is its observed time, and the line whose message its body is.
+    Log(&'r Log<'a>, &'r Additions<'a>, bool, Option<&'r str>),
     Span(&'r Span<'a>),
 }
 
 impl Record<'_, '_> {
     pub fn push_to(self, builder: &mut RowsBuilder) {
         match self {
-            Self::Log(log, additions, is_observed) => {
+            Self::Log(log, additions, is_observed, _) => {
                 builder.push_parsed_log(log, additions, is_observed)
             }
             Self::Span(span) => builder.push_span(span),
@@ -69,10 +79,11 @@ pub(crate) struct Mask {
     masker: Arc<Masker>,
     scanner: Scanner,
     sealer: Sealer,
-    /// What the last log of each service has left open, by the name that was sent.
-    open_values: HashMap<String, OpenValue>,
+    open_values: OpenValues,
     /// What is masked of the current origin.
     of_origin: Kinds,
+    /// Why its host is masked in the line of the record at hand, if it is.
+    of_host: Option<Kinds>,
     unmasked: RowsBuilder,
     unmasked_has_origin: bool,
     /// Of the request's rows.
@@ -95,8 +106,9 @@ impl Mask {
             scanner: masker.scanner(),
             masker,
             sealer,
-            open_values: HashMap::new(),
+            open_values: OpenValues::default(),
             of_origin: Kinds::default(),
+            of_host: None,
             unmasked: RowsBuilder::new(signal),
             unmasked_has_origin: false,
             count: 0,
@@ -114,17 +126,36 @@ impl Mask {
         RowsBuilder::service_of(masked.as_ref().unwrap_or(origin))
     }
 
+    /// Must come first for each `record`. Returns whether its `origin` must be set again, since a parser has taken its
+    /// host out of a line in which that is masked, unlike in the last.
+    pub fn changes_host(&mut self, origin: &Origin, record: Record) -> bool {
+        let of_host = match (record, attribute(&origin.resource, HOST_KEY)) {
+            (Record::Log(log, .., line), Some(Value::Text(host))) => {
+                self.scanner.masks_host(host, log, line)
+            }
+            _ => None,
+        };
+        std::mem::replace(&mut self.of_host, of_host) != of_host
+    }
+
     /// For the records that are pushed next. Returns it masked, unless that changes nothing.
     pub fn set_origin<'a>(&mut self, origin: &Origin<'a>) -> Option<Origin<'a>> {
-        let masked = mask_origin(&mut self.scanner, origin, self.sealer);
-        (self.of_origin, self.unmasked_has_origin) = (self.scanner.take_kinds(), false);
+        let mut masked = mask_origin(&mut self.scanner, origin, self.sealer);
+        if self.of_host.is_some() {
+            let resource = &mut masked.get_or_insert_with(|| origin.clone()).resource;
+            for (_, host) in resource.iter_mut().filter(|it| it.0 == HOST_KEY) {
+                *host = STARS.into();
+            }
+        }
+        self.of_origin = self.scanner.take_kinds() | self.of_host.unwrap_or_default();
+        self.unmasked_has_origin = false;
         masked
     }
 
     /// A rejected log may have the key of a value in the next.
     pub fn pass_over(&mut self, origin: &Origin, record: Record) {
-        if let Record::Log(log, additions, _) = record {
-            self.scan_log(origin, log, additions);
+        if let Record::Log(log, additions, ..) = record {
+            self.scan_log(origin, log, additions, None);
             self.scanner.take_kinds();
         }
     }
@@ -134,14 +165,19 @@ impl Mask {
         origin: &Origin,
         log: &Log<'a>,
         additions: &Additions<'a>,
-    ) -> Option<(Log<'a>, Attributes<'a>)> {
-        let service = || RowsBuilder::service_of(origin);
-        if !self.open_values.is_empty() {
-            self.scanner.open_value = self.open_values.remove(&service());
-        }
-        let masked = self.scanner.log(log, &additions.attributes);
-        if let Some(open) = self.scanner.open_value.take() {
-            self.open_values.insert(service(), open);
+        line: Option<&str>,
+    ) -> Option<(Log<'a>, Additions<'a>)> {
+        let writer = Writer {
+            origin,
+            log,
+            additions,
+        };
+        self.scanner.open_value = self.open_values.of(writer);
+        let was_open = self.scanner.open_value.is_some();
+        let mut masked = self.scanner.log(log, additions, line);
+        (self.open_values).set(writer, was_open, self.scanner.open_value.take());
+        if let Some((masked, _)) = &mut masked {
+            list_masked_keys(log, masked);
         }
         masked
     }
@@ -162,22 +198,14 @@ impl Mask {
         };
         let mut body_bytes = None;
         match record {
-            Record::Log(sent, additions, is_observed) => {
-                let masked = self.scan_log(origin, sent, additions);
-                let copy =
-                    || is_origin_masked.then(|| (sent.clone(), additions.attributes.clone()));
-                let Some((mut log, attributes)) = masked.or_else(copy) else {
+            Record::Log(sent, additions, is_observed, line) => {
+                let masked = self.scan_log(origin, sent, additions, line);
+                let copy = || is_origin_masked.then(|| (sent.clone(), additions.clone()));
+                let Some((mut log, additions)) = masked.or_else(copy) else {
                     record.push_to(builder);
                     return None;
                 };
                 log.attributes.push(mark(self));
-                let is_kept = |id: &[u8]| !reveals_masked_text(id, sent, &log);
-                let additions = Additions {
-                    attributes,
-                    trace_id: additions.trace_id.filter(|it| is_kept(&it.0)),
-                    span_id: additions.span_id.filter(|it| is_kept(&it.0)),
-                    ..*additions
-                };
                 builder.push_parsed_log(&log, &additions, is_observed);
                 if let Value::Text(body) = &log.body {
                     body_bytes = Some(body.len());
@@ -246,6 +274,21 @@ impl Unmasked {
             })
         });
         Vec::from_iter(parts.into_iter().map(|it| it.sealed(&mut seals)))
+    }
+}
+
+/// Has a log from Loki's route list its metadata by the names that it has once it is `masked`.
+fn list_masked_keys(sent: &Log, masked: &mut Log) {
+    let Some(at) = sent.attributes.iter().rposition(|it| it.0 == PUSHED_KEYS) else {
+        return;
+    };
+    let names = std::iter::zip(&sent.attributes, &masked.attributes).map(|it| (&it.0.0, &it.1.0));
+    if sent.attributes[at] != masked.attributes[at] || names.clone().any(|it| it.0 != it.1) {
+        let list = sent.attributes[at].1.to_text();
+        let listed = HashSet::<_>::from_iter(list.split(','));
+        let names = names.filter(|it| listed.contains(&*listed_key(it.0)));
+        let list = pushed_keys(names.map(|it| &**it.1), listed.contains(PUSHED_HOST));
+        masked.attributes[at].1 = Value::Text(list.into());
     }
 }
 

@@ -242,6 +242,11 @@ impl<'i> Writer<'i> {
         {
             set_time_aside(row.time, &mut row);
         }
-        (self.intake).push_rewritten_log((&self.source, sent), &self.origin, row)
+        (self.intake).push_rewritten_log(
+            (&self.source, sent),
+            &self.origin,
+            row,
+            record.line.as_deref(),
+        )
     }
 }

@@ -16,7 +16,7 @@ use crate::{json::Content, limits::LINE_BYTES_MAX, members::Members};
 
 /// Docker cuts only where its buffer is full. A shorter `log` without a line break is a whole line.
 const DOCKER_PART_BYTES: usize = 16 << 10;
-const DOCKER_START: &[u8] = br#"{"log":""#;
+pub const DOCKER_START: &[u8] = br#"{"log":""#;
 const STREAMS: [&str; 2] = ["stdout", "stderr"];
 
 /// One line of a runtime's file: `before`, `text` and `after` together.

@@ -7,10 +7,10 @@ use serde_json::Value;
 use crate::{limits::LINE_BYTES_MAX, members::Members, repair, text};
 
 /// Deeper objects stay JSON.
-const DEPTH_MAX: usize = 4;
+pub const DEPTH_MAX: usize = 4;
 /// Flattening repeats an object's key for each of its members. An object stays JSON if that would
 /// bring a line's repetitions beyond this.
-const REPEATED_BYTES_MAX: usize = LINE_BYTES_MAX;
+pub const REPEATED_BYTES_MAX: usize = LINE_BYTES_MAX;
 
 /// So few are quicker to compare with each other than to hash.
 const COMPARED_KEYS_MAX: usize = 48;

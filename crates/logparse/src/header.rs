@@ -61,6 +61,19 @@ mod before {
     pub const DASH: u8 = 64;
 }
 
+/// Whether the `line` begins with a time and a level, in either order. One that only mentions them, as the value of a
+/// key in YAML may, does not.
+pub fn has_time_and_level(line: &str) -> bool {
+    let calendar = Calendar {
+        zone: crate::TimeZone::UTC,
+        date_order: None,
+        written: None,
+    };
+    let offer = read(line.trim_start(), calendar);
+    let is_first = |time: TimeOffer| time.layout.before & (before::NAME | before::DASH) == 0;
+    offer.levels[0].is_some() && offer.time.is_some_and(is_first)
+}
+
 pub fn read(line: &str, calendar: Calendar) -> Offer {
     let mut line = without_colours(line);
     if !line.is_ascii() && line.contains(NO_BREAK_SPACES) {

@@ -130,6 +130,23 @@ const DATADOG_KEYS: [&str; 6] = [
     "ddtags",
 ];
 
+/// Whether a member of this `name` may be taken for the message.
+pub fn may_be_message(name: &str) -> bool {
+    MESSAGES.contains(&name) || has_role(name, Message)
+}
+
+/// The attribute that a member of this `name` may become, if its line is a body or is wrapped in another.
+pub fn other_name(name: &str) -> Option<&'static str> {
+    match HOSTS.contains(&name) || name == crate::syslog::HOST_KEY || has_role(name, Host) {
+        true => Some("host"),
+        false => SERVICES.contains(&name).then_some("service"),
+    }
+}
+
+fn has_role(name: &str, role: Role) -> bool {
+    (USES.get(name)).is_some_and(|all| all.iter().any(|it| it.0 == role))
+}
+
 /// What a line has beside its time and its level.
 #[derive(Debug, Default, PartialEq)]
 pub struct Content {

@@ -28,6 +28,7 @@ mod members;
 mod order;
 mod pairs;
 mod parser;
+pub mod places;
 mod record;
 mod repair;
 mod repeated_hour;
@@ -46,7 +47,7 @@ pub use self::{
     flat::{rename_taken_keys, scalar as json_scalar},
     json::Content,
     layout::Sequel,
-    limits::LINE_BYTES_MAX,
+    limits::{LINE_BYTES_MAX, RECORD_BYTES_MAX},
     line::{Message, certain_time, value_of},
     members::Members,
     parser::{Parser, pieces},

@@ -168,13 +168,12 @@ impl Message {
         let time = time.or(self.time);
         self.content.settle_time(time);
         self.content.settle_level(self.level);
+        let message = self.content.take_message();
         Record {
             further_lines: Vec::new(),
             time,
-            body: self
-                .content
-                .take_message()
-                .unwrap_or_else(|| text.to_owned()),
+            line: message.is_some().then(|| text.to_owned()),
+            body: message.unwrap_or_else(|| text.to_owned()),
             content: self.content,
             tag: (),
         }

@@ -71,6 +71,7 @@ pub struct Parser<T> {
     lines: usize,
     waiting_bytes: usize,
     settled_bytes: usize,
+    line_bytes: usize,
 }
 
 impl<T> Parser<T> {
@@ -96,6 +97,7 @@ impl<T> Parser<T> {
             lines: 0,
             waiting_bytes: 0,
             settled_bytes: 0,
+            line_bytes: 0,
         }
     }
 
@@ -107,6 +109,11 @@ impl<T> Parser<T> {
     /// Of those records, roughly.
     pub fn bytes(&self) -> usize {
         self.settled_bytes + self.waiting_bytes
+    }
+
+    /// Of the [lines](Record::line) that they keep besides.
+    pub fn line_bytes(&self) -> usize {
+        self.line_bytes
     }
 
     /// Whether a line that a container's runtime or a hole cut waits for its last part. Only [`Sequel::End`]
@@ -244,6 +251,11 @@ impl<T> Parser<T> {
             .records
             .split_off(self.records.len() - self.offers.len());
         self.lines = waiting.iter().map(|it| 1 + it.further_lines.len()).sum();
+        self.line_bytes = waiting
+            .iter()
+            .flat_map(|it| &it.line)
+            .map(String::len)
+            .sum();
         mem::replace(&mut self.records, waiting)
     }
 
@@ -279,9 +291,14 @@ impl<T> Parser<T> {
         if bytes_of(content.message.as_ref().unwrap_or(&text), &content) > RECORD_BYTES_MAX {
             content = Content::default();
         }
+        let (body, line) = match content.take_message() {
+            Some(message) => (message, Some(text)),
+            None => (text, None),
+        };
         let record = Record {
             time: None,
-            body: content.take_message().unwrap_or(text),
+            body,
+            line,
             content,
             tag,
             further_lines: Vec::new(),
@@ -312,6 +329,7 @@ impl<T> Parser<T> {
     fn add(&mut self, offer: Offer, record: Record<T>) {
         self.waiting_bytes += bytes_of(&record.body, &record.content);
         self.lines += 1 + record.further_lines.len();
+        self.line_bytes += record.line.as_ref().map_or(0, String::len);
         self.offers.push(offer);
         self.records.push(record);
         if self.waiting_bytes >= AHEAD_BYTES {

@@ -11,6 +11,8 @@ pub struct Record<T> {
     pub time: Option<Nanos>,
     /// The whole line with any stack trace after it, or the message of a JSON object.
     pub body: String,
+    /// The first line as it was written, if the body is only its message. Masking needs it.
+    pub line: Option<String>,
     pub content: Content,
     /// That of its first line.
     pub tag: T,

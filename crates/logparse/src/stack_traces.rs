@@ -70,6 +70,11 @@ patterns! {
     TRACE_LINE = r"^\}$" | r"^Caused by: ";
 }
 
+/// Whether the `line` is a frame of a stack trace, as Java, Node, .NET or Ruby write them.
+pub fn is_frame(line: &str) -> bool {
+    FRAME.is_match(line.as_bytes())
+}
+
 /// What the lines of the current log have been.
 #[derive(Clone, Copy, Default, PartialEq)]
 enum State {

@@ -16,13 +16,10 @@ use std::{borrow::Cow, collections::BTreeSet};
 
 use itertools::Itertools;
 use stratum_format::{AttributeMap, Column, Fixed};
+pub use stratum_model::{PUSHED_KEYS, PUSHED_LINE};
 
 use crate::entry::{Category, EXTRACTED, Entry, label_name};
 
-/// The attribute that has a pushed line, unless the body is that line.
-pub const PUSHED_LINE: &str = "stratum.pushed_line";
-/// The attribute that marks a pushed log. Its value is made by [`pushed_keys`].
-pub const PUSHED_KEYS: &str = "stratum.pushed_keys";
 /// Is among those if the stream has the label `host.name`, which a node may also add by itself.
 pub const PUSHED_HOST: &str = "@host.name";
 

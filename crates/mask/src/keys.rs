@@ -1,310 +1,193 @@
-//! Finds the values of listed keys: among attributes by their names, and in a text as JSON, logfmt, a URL or XML has them.
+//! Finds where listed keys occur: in the names of attributes, and in each layer of a text. `values` reads on from there.
 //!
-//! A value may go on in the lines below its key, as far as they are nested deeper. Those may be logs of their own ([`OpenValue`]).
+//! One rule serves both. A key, in any case, is followed by the end of the name, by `.`, `[` or `]`, or by a parser's `_2`.
 
 use std::ops::Range;
 
+use memchr::memmem::Finder;
 use regex_syntax::hir::Hir;
 
-use crate::InvalidMasking;
+use crate::{
+    InvalidMasking,
+    decoded::Decoded,
+    layers::{Layer, for_each_layer},
+    marks::{Mark, Marks},
+    open_value::OpenValue,
+    values::{Budget, Reader},
+};
 
 const BYTES_MAX: usize = 128;
-/// Between a key and its value, besides white space, so that looking for one takes bounded time.
-const GAP_BYTES_MAX: usize = 64;
-/// YAML's, for a text in the lines below.
-const BLOCK_SIGNS: [&[u8]; 6] = [b"|", b"|-", b"|+", b">", b">-", b">+"];
+/// Of the number in `cvv_2`.
+const REPEAT_DIGITS_MAX: usize = 10;
 
-/// A listed key, in small letters. It names a field in any case, and also at the end of a longer name, as `cvv` does `cardcvv`.
-/// So `pin` names `spin`, which no rule could tell from `mpin`.
-pub struct Key(String);
+/// A listed key. It also names a field at the end of a longer name, as `cvv` does `cardcvv`. So `pin` names `spin`, which
+/// no rule could tell from `mpin`.
+pub struct Key {
+    /// As [`path_of`] gives it.
+    path: Finder<'static>,
+    /// The keys of the objects around it, and its own: `card` and `number`, of `card.number`. They are folded.
+    outer: Vec<Finder<'static>>,
+    own: Finder<'static>,
+}
 
 impl Key {
     pub fn new(name: &str) -> Result<Self, InvalidMasking> {
         let has_blank = name.split('.').any(|it| it.trim().is_empty()) || name.trim() != name;
-        match has_blank || name.len() > BYTES_MAX {
-            true => Err(InvalidMasking(format!(
+        if has_blank || name.len() > BYTES_MAX {
+            return Err(InvalidMasking(format!(
                 "a key has 1 to {BYTES_MAX} bytes, and neither begins nor ends with a space or a dot"
-            ))),
-            false => Ok(Self(name.to_ascii_lowercase())),
+            )));
         }
-    }
-
-    /// The keys of the objects around it, and its own: `card` and `number`, of `card.number`.
-    fn parts(&self) -> (impl Iterator<Item = &str>, &str) {
-        let mut parts = self.0.split('.');
-        let last = parts.next_back().unwrap_or_default();
-        (parts, last)
-    }
-
-    /// Of a pattern that matches wherever it may occur.
-    pub fn tree(&self) -> Hir {
-        let pattern = format!("(?i-u){}", regex_syntax::escape(self.parts().1));
-        regex_syntax::parse(&pattern).expect("it is escaped")
-    }
-
-    /// Whether it names the field of this `path`, or an object that the field is in. `cvv_2` is a parser's second `cvv`.
-    pub fn names(&self, path: &str) -> bool {
-        let lower = path.to_ascii_lowercase();
-        lower.match_indices(&self.0).any(|(at, _)| {
-            let rest = lower[at + self.0.len()..]
-                .split('.')
-                .next()
-                .unwrap_or_default();
-            let is_repeat = |number: &str| number.parse::<u32>().is_ok();
-            rest.is_empty() || rest.strip_prefix('_').is_some_and(is_repeat)
-        })
-    }
-
-    pub fn is(&self, name: &str) -> bool {
-        self.0 == name
-    }
-}
-
-/// Visits the values of the `keys`. One with dots counts by its last part, after all its others have occurred: in the
-/// `text`, or in the `path` of the attribute that has it, which is in small letters.
-pub fn for_each_value(keys: &[Key], path: &str, text: &[u8], mut visit: impl FnMut(Range<usize>)) {
-    if keys.is_empty() {
-        return;
-    }
-    let lower = text.to_ascii_lowercase();
-    let find = |name: &str, from: usize| {
-        Some(from + memchr::memmem::find(&lower[from..], name.as_bytes())?)
-    };
-    for key in keys {
-        let (outer, name) = key.parts();
-        let mut outer = outer.skip_while(|it| path.contains(it));
-        let mut from = outer.try_fold(0, |from, it| Some(find(it, from)? + it.len()));
-        while let Some(at) = from.and_then(|from| find(name, from)) {
-            let name = at..at + name.len();
-            let value = value_of(&lower, &name);
-            from = Some(value.as_ref().map_or(name.end, |it| it.end));
-            value.into_iter().for_each(&mut visit);
-        }
-    }
-}
-
-/// One that has not ended with the text that has its key, as when a file of indented JSON or YAML is sent line by line.
-#[derive(Clone, Copy)]
-pub struct OpenValue {
-    /// Of the key's line.
-    depth: usize,
-    /// JSON's key must have a value, however the next line is indented.
-    is_due: bool,
-}
-
-impl OpenValue {
-    /// `None` unless the `value` only opens, and the `text` ends there.
-    pub fn at(text: &[u8], value: &Range<usize>) -> Option<Self> {
-        let mut openings = BLOCK_SIGNS.into_iter().chain([&b""[..], b"{", b"["]);
-        let is_blank = |rest: &[u8]| indent_of(rest) == rest.len();
-        (openings.any(|it| text[value.start..].strip_prefix(it).is_some_and(is_blank))).then(|| {
-            let line = text.trim_ascii_end();
-            Self {
-                depth: depth_at(line, line.len()),
-                is_due: line.ends_with(b"\":") || line.ends_with(b"\" :"),
-            }
-        })
-    }
-
-    /// Whether the next `line` is a part of it.
-    pub fn takes(&mut self, line: &[u8]) -> bool {
-        std::mem::take(&mut self.is_due) || depth_of(line) > self.depth
-    }
-}
-
-fn indent_of(line: &[u8]) -> usize {
-    line.len() - line.trim_ascii_start().len()
-}
-
-/// Orders lines by their nesting. The items of a list in YAML need not be indented further than their key.
-fn depth_of(line: &[u8]) -> usize {
-    let indent = indent_of(line);
-    2 * indent + usize::from(line[indent..].starts_with(b"- "))
-}
-
-/// Of the line that has that byte.
-fn depth_at(text: &[u8], at: usize) -> usize {
-    depth_of(&text[memchr::memrchr(b'\n', &text[..at]).map_or(0, |it| it + 1)..])
-}
-
-/// Of the first line, and those after it that are deeper than `depth`.
-fn block_bytes(text: &[u8], depth: usize) -> usize {
-    let ends_block = |at: &usize| {
-        let line = text[at + 1..].split(|it| *it == b'\n').next();
-        line.is_some_and(|it| indent_of(it) < it.len() && depth_of(it) <= depth)
-    };
-    let end = memchr::memchr_iter(b'\n', text).find(ends_block);
-    let block = text[..end.unwrap_or(text.len())].trim_ascii_end();
-    block.strip_suffix(b",").unwrap_or(block).len()
-}
-
-/// That of the key with this `name`, if one follows it. The `text` is in small letters.
-fn value_of(text: &[u8], name: &Range<usize>) -> Option<Range<usize>> {
-    if opens_element(&text[..name.start])
-        && let Some(content) = content_of_element(&text[name.end..])
-    {
-        return Some(name.end + content.start..name.end + content.end);
-    }
-    let at = skip(
-        text,
-        name.end + nested_bytes(&text[name.end..]),
-        &["\\", "\"", "'", "]", "%22", "&quot;"],
-    );
-    let signs = ["=>", "=", ":", "%3d", "%3a"];
-    let sign = (signs.into_iter()).find(|it| text[at..].starts_with(it.as_bytes()))?;
-    let start = skip(text, at + sign.len(), &[]);
-    let rest = &text[start..];
-    let escapes = rest
-        .iter()
-        .take(GAP_BYTES_MAX)
-        .take_while(|it| **it == b'\\')
-        .count();
-    let value = match (&rest[escapes..], sign) {
-        ([quote @ (b'"' | b'\''), inside @ ..], _) => {
-            escapes + 1..escapes + 1 + quoted_bytes(inside, *quote, escapes)
-        }
-        // Python's bytes.
-        ([b'b', b'\'', inside @ ..], _) if escapes == 0 => {
-            0..rest.len().min(3 + quoted_bytes(inside, b'\'', 0))
-        }
-        ([b'{' | b'[', ..], _) => 0..bracketed_bytes(rest),
-        // As in `cvv= user=ann`, which has no value.
-        (_, "=")
-            if text[start - 1].is_ascii_whitespace() && at == name.end && begins_pair(rest) =>
-        {
-            return None;
-        }
-        _ => {
-            let scheme = ["bearer ", "basic "]
-                .into_iter()
-                .find(|it| rest.starts_with(it.as_bytes()));
-            let scheme = scheme.map_or(0, str::len);
-            let word = scheme + bare_bytes(&rest[scheme..]);
-            let gap = &text[at..start];
-            let ends_line = || matches!(rest[word..], [b'\r' | b'\n', ..]);
-            if gap.contains(&b'\n') || BLOCK_SIGNS.contains(&&rest[..word]) && ends_line() {
-                let depth = depth_at(text, name.end);
-                let is_block = !gap.contains(&b'\n') || depth_at(text, start) > depth;
-                0..word.max(if is_block {
-                    block_bytes(rest, depth)
-                } else {
-                    0
-                })
+        let finder = |it: &[u8]| Finder::new(it).into_owned();
+        let mut parts = (name.split('.')).map(|it| finder(&Decoded::folded(it.as_bytes()).text));
+        let path = path_of(name);
+        Ok(Self {
+            path: finder(if path.is_empty() {
+                name.as_bytes()
             } else {
-                0..word
-            }
-        }
-    };
-    Some(start + value.start..start + value.end)
-}
+                &path
+            }),
+            own: parts.next_back().expect("a text has a last part"),
+            outer: parts.collect(),
+        })
+    }
 
-/// Of the `.old` or `[0]` with which the `text` after a name begins. `Password.java:12` is no such thing.
-fn nested_bytes(text: &[u8]) -> usize {
-    let is_of_path = |it: &&u8| it.is_ascii_alphanumeric() || b"_-.[]".contains(it);
-    let length = (text.iter().take(GAP_BYTES_MAX))
-        .take_while(is_of_path)
-        .count();
-    match (text.first(), text.get(length)) {
-        (Some(b'.' | b'['), next) if next != Some(&b':') => length,
-        _ => 0,
+    /// Of a pattern that matches wherever it may occur. Unless it [is ASCII](Self::is_ascii), that is in a folded text.
+    pub fn tree(&self) -> Hir {
+        let own = regex_syntax::escape(&String::from_utf8_lossy(self.own.needle()));
+        regex_syntax::parse(&format!("(?i-u){own}")).expect("it is escaped")
+    }
+
+    pub fn is_ascii(&self) -> bool {
+        self.path.needle().is_ascii()
+    }
+
+    /// Whether it names the field of this [`path`](path_of), or an object that the field is in.
+    pub fn names(&self, path: &[u8]) -> bool {
+        ends_of(&self.path, path).any(|end| ends_part(&path[end..]))
+    }
+
+    pub fn is(&self, path: &[u8]) -> bool {
+        self.path.needle() == path
+    }
+
+    /// From where on it counts in a text: after all its outer parts have occurred, in the `path` or in one of the
+    /// `forms` of the text.
+    fn start_in(&self, path: &[u8], forms: &[Form]) -> Option<usize> {
+        let start_in = |form: &Form| {
+            let text = &form.folded.text;
+            let mut outer = self.outer.iter().skip_while(|it| it.find(path).is_some());
+            let start = outer.try_fold(0, |at, it| Some(at + ends_of(it, &text[at..]).next()?))?;
+            self.own.find(&text[start..])?;
+            let start = form.folded.written_at(start);
+            Some(form.unescaped.map_or(start, |it| it.written_at(start)))
+        };
+        forms.iter().filter_map(start_in).min()
     }
 }
 
-/// Within the `text` after the element's name.
-fn content_of_element(text: &[u8]) -> Option<Range<usize>> {
-    let end_of_tag = text.iter().take(BYTES_MAX).position(|it| *it == b'>')?;
-    if !matches!(
-        &text[..end_of_tag],
-        [] | [b' '] | [b' ', .., b'"' | b'\'' | b' ']
-    ) {
+/// A text as it is, or with its escapes read.
+struct Form<'t> {
+    folded: Decoded,
+    unescaped: Option<&'t Decoded>,
+}
+
+/// A field's `name`, folded, and with dots in place of brackets: `card.cvc` for `Card[CVC]`.
+pub fn path_of(name: &str) -> Vec<u8> {
+    let folded = Decoded::folded(name.as_bytes()).text.into_iter();
+    let path = folded.filter(|it| *it != b']');
+    path.map(|it| if it == b'[' { b'.' } else { it }).collect()
+}
+
+/// Of each place where it occurs, even those that overlap, as `aa` does twice in `aaa`.
+fn ends_of<'t>(name: &'t Finder, text: &'t [u8]) -> impl Iterator<Item = usize> + 't {
+    let mut from = 0;
+    std::iter::from_fn(move || {
+        let at = from + name.find(text.get(from..)?)?;
+        from = at + 1;
+        Some(at + name.needle().len())
+    })
+}
+
+/// Of the `_2` with which the `rest` of a name may begin.
+pub fn repeat_bytes(rest: &[u8]) -> usize {
+    let digits = rest.strip_prefix(b"_").unwrap_or_default().iter();
+    let digits = digits
+        .take(REPEAT_DIGITS_MAX)
+        .take_while(|it| it.is_ascii_digit());
+    Some(digits.count())
+        .filter(|it| *it > 0)
+        .map_or(0, |it| 1 + it)
+}
+
+/// Whether a key ends a part of a name, if this is the `rest` of that name.
+fn ends_part(rest: &[u8]) -> bool {
+    matches!(rest[repeat_bytes(rest)..], [] | [b'.' | b'[' | b']', ..])
+}
+
+/// Marks the values of the `keys` in the `text` of an attribute within this [`path`](path_of). Returns the one that the
+/// text leaves open.
+pub fn mark(keys: &[Key], path: &[u8], text: &[u8], marks: &mut Marks) -> Option<OpenValue> {
+    if keys.is_empty() {
         return None;
     }
-    let (opening, closing) = match text[end_of_tag..].starts_with(b"><![cdata[") {
-        true => ("><![cdata[", "]]>"),
-        false => (">", "<"),
-    };
-    let start = end_of_tag + opening.len();
-    let length = memchr::memmem::find(&text[start..], closing.as_bytes());
-    Some(start..length.map_or(text.len(), |it| start + it))
-}
-
-/// Passes over any of the `fillers`, white space, and the colours of a terminal.
-fn skip(text: &[u8], start: usize, fillers: &[&str]) -> usize {
-    let (mut at, mut skipped) = (start, 0);
-    while skipped < GAP_BYTES_MAX {
-        at += indent_of(&text[at..]);
-        let rest = &text[at..];
-        let colour = (rest.strip_prefix(b"\x1b["))
-            .and_then(|it| it.iter().take(GAP_BYTES_MAX).position(|it| *it == b'm'));
-        let filler = fillers.iter().find(|it| rest.starts_with(it.as_bytes()));
-        match colour.map(|it| it + 3).or(filler.map(|it| it.len())) {
-            Some(length) => (at, skipped) = (at + length, skipped + length),
-            None => break,
-        }
+    let unescaped = Decoded::of_all_escapes(text);
+    let forms = [None].into_iter().chain(unescaped.iter().map(Some));
+    let forms = Vec::from_iter(forms.map(|unescaped| Form {
+        folded: Decoded::folded(unescaped.map_or(text, |it| &it.text)),
+        unescaped,
+    }));
+    let keys = Vec::from_iter(
+        keys.iter()
+            .filter_map(|it| Some((it, it.start_in(path, &forms)?))),
+    );
+    if keys.is_empty() {
+        return None;
     }
-    at
-}
-
-/// Whether the text `before` a name ends within a tag such as `<cvv>` or `<pay:cardCvv>`.
-fn opens_element(before: &[u8]) -> bool {
-    let mut before = before.iter().rev().take(BYTES_MAX);
-    before.find(|it| !(it.is_ascii_alphanumeric() || b":_-.".contains(it))) == Some(&b'<')
-}
-
-/// Up to the `quote` that has as many `escapes` as the opening one, as in JSON within JSON. Without one it is all.
-fn quoted_bytes(text: &[u8], quote: u8, escapes: usize) -> usize {
-    let mut backslashes = 0;
-    for (at, &byte) in text.iter().enumerate() {
-        if byte == quote && backslashes % (2 * escapes + 2) == escapes {
-            return at - escapes;
+    let (budget, mut open) = (Budget::of(text), None);
+    for_each_layer(text, &mut |layer| {
+        let folded = Decoded::folded(layer.text);
+        let mut has_any = false;
+        for (key, start) in &keys {
+            for end in ends_of(&key.own, &folded.text) {
+                let name = folded.written(end - key.own.needle().len()..end);
+                has_any = true;
+                if layer.string_at(name.start).is_none() && layer.place(name.start) >= *start {
+                    let opened = mark_value_of(name, layer, text, marks, &budget);
+                    open = open.or(opened);
+                }
+            }
         }
-        backslashes = if byte == b'\\' { backslashes + 1 } else { 0 };
-    }
-    text.len()
+        has_any || layer.text.contains(&b'\\')
+    });
+    open
 }
 
-/// Of the object or list with which the `text` begins.
-fn bracketed_bytes(text: &[u8]) -> usize {
-    let (mut depth, mut at, mut escapes) = (0, 0, 0);
-    while let Some(&byte) = text.get(at) {
-        at += 1;
-        match byte {
-            b'{' | b'[' => depth += 1,
-            b'}' | b']' if depth == 1 => return at,
-            b'}' | b']' => depth -= 1,
-            b'"' => at += quoted_bytes(&text[at..], b'"', escapes) + escapes + 1,
-            _ => {}
-        }
-        escapes = if byte == b'\\' { escapes + 1 } else { 0 };
-    }
-    text.len()
-}
-
-/// A secret may have a comma or a bracket, so those end it only before a space, a quote, the end or another pair.
-fn bare_bytes(text: &[u8]) -> usize {
-    let is_end = |rest: &[u8]| match rest {
-        [] | [b'"', ..] | [b'\\', b'"', ..] => true,
-        [first, ..] => first.is_ascii_whitespace() || *first == 0x1b,
+/// Marks the value of a key that has these `bytes` of a `layer` of the `text`. Returns it if the text leaves it open.
+fn mark_value_of(
+    bytes: Range<usize>,
+    layer: &Layer,
+    text: &[u8],
+    marks: &mut Marks,
+    budget: &Budget,
+) -> Option<OpenValue> {
+    let mut mark = |layer: &Layer, name: Range<usize>, is_quoted: bool| {
+        let reader = Reader::new(layer.text, budget);
+        // What is within another value is not read again, which would take the square of their depth.
+        let is_known = |at| marks.has(layer.place(at));
+        let value = match is_quoted {
+            true => reader.value_of_member(name, is_known),
+            false => reader.value_of(name, is_known),
+        }?;
+        let bytes = layer.place(value.bytes.start)..layer.place(value.bytes.end);
+        marks.add(text, bytes, Mark::Secret);
+        value.open.filter(|_| layer.is_whole_text())
     };
-    let is_mark = |it: &u8| b",;&)]}'".contains(it);
-    let ends_at = |at: &usize| {
-        let rest = &text[*at..];
-        is_end(rest) || is_mark(&rest[0]) && begins_pair(&rest[1..])
-    };
-    let end = (0..=text.len()).find(ends_at).unwrap_or(text.len());
-    end - text[..end]
-        .iter()
-        .rev()
-        .take_while(|it| is_mark(it))
-        .count()
-}
-
-fn begins_pair(text: &[u8]) -> bool {
-    let is_of_name = |it: &&u8| it.is_ascii_alphanumeric() || b"_-.".contains(it);
-    let length = text
-        .iter()
-        .take(GAP_BYTES_MAX)
-        .take_while(is_of_name)
-        .count();
-    length > 0 && matches!(&text[length..], [b'=', next, ..] if !b"= \"".contains(next))
+    let open = mark(layer, bytes.clone(), false);
+    let rest = &layer.text[bytes.end..];
+    let is_name = ends_part(rest) || rest.trim_ascii_start().is_empty();
+    match layer.as_string().filter(|_| is_name) {
+        Some((outer, name)) => mark(outer, name, true),
+        None => open,
+    }
 }

@@ -2,44 +2,47 @@
 //!
 //! A [`Masker`] is a tenant's [`Masking`], compiled. It lends a [`Scanner`] to each request. For each text of a record:
 //!
-//! 1. `cards` looks for card numbers, and one automaton tells whether any key or pattern occurs. Nearly every text ends here.
-//! 2. `keys` and `patterns` say which bytes those cover, in the text as it is and with its `escapes` read.
-//! 3. `marks` writes the text again, with asterisks for the bytes that any of the three has marked.
+//! 1. A count of its digits tells whether it may have a card, and one automaton whether any key or pattern occurs. Nearly
+//!    every text ends here.
+//! 2. `cards`, `keys` and `matches` mark the bytes that those cover. `keys` looks in each of the text's `layers`, and
+//!    has `values` read what follows a key.
+//! 3. `marks` writes the text again with asterisks, and with the `quotes` that keep JSON valid.
 //!
-//! `records` visits every text of a log, a span and their origin, and copies only a record in which something is masked.
+//! `records` visits every text of a span and an origin, and `logs` of a log. They copy only a record in which something is masked.
 //!
 //! Invariant: the time that a text takes is in proportion to its length. A pattern for which that would not hold is refused.
 
 mod cards;
-mod escapes;
+mod decoded;
+mod fields;
 mod keys;
+mod layers;
+mod logs;
 mod marks;
+mod matches;
+mod open_value;
 mod patterns;
+mod quotes;
 mod records;
 mod seen;
 #[cfg(test)]
 mod tests;
+mod values;
 
-use std::{
-    ops::Range,
-    sync::{Arc, Mutex},
-};
+use std::sync::{Arc, Mutex};
 
 use regex_automata::meta::Cache;
+use stratum_extract::cards::{all_in, may_be_in};
 use stratum_model::Masking;
 
 pub use self::{
-    cards::first_card,
-    keys::OpenValue,
-    marks::Kinds,
-    records::{MARK_KEY, reveals_masked_text},
+    cards::mask_in_service_name,
+    marks::{Kinds, STARS},
+    open_value::OpenValue,
+    records::MARK_KEY,
 };
 use self::{
-    escapes::Unescaped,
-    keys::Key,
-    marks::{Mark, Marks},
-    patterns::Pattern,
-    seen::Seen,
+    decoded::Decoded, keys::Key, logs::Relations, marks::Marks, patterns::Pattern, seen::Seen,
 };
 
 /// A text in which a key or a pattern occurs is searched once for each.
@@ -55,6 +58,8 @@ pub struct InvalidMasking(String);
 pub struct Masker {
     cards: bool,
     keys: Vec<Key>,
+    /// Otherwise a text beyond ASCII is folded before it is searched for them.
+    are_keys_ascii: bool,
     patterns: Vec<Pattern>,
     /// Matches where any of those two may. `None` if there are none.
     any: Option<Pattern>,
@@ -74,6 +79,9 @@ pub struct Scanner {
     pub open_value: Option<OpenValue>,
     /// The same, of the last text in which a key was found.
     last_opened: Option<OpenValue>,
+    relations: Relations,
+    /// The value at hand is an id, whatever its digits are.
+    spares_cards: bool,
     /// Room for the text of a number.
     number: String,
 }
@@ -106,6 +114,7 @@ impl Masker {
         let any = (!all.is_empty()).then(|| Pattern::new(all)).transpose();
         Ok(Self {
             cards: masking.cards,
+            are_keys_ascii: keys.iter().all(Key::is_ascii),
             keys,
             patterns,
             any: any.map_err(|it| InvalidMasking(format!("all the patterns as one: {it}")))?,
@@ -122,9 +131,15 @@ impl Masker {
             path: String::new(),
             open_value: None,
             last_opened: None,
+            relations: Relations::default(),
+            spares_cards: false,
             number: String::new(),
         }
     }
+}
+
+fn text_of(masked: Vec<u8>) -> String {
+    String::from_utf8(masked).expect("only whole characters are marked")
 }
 
 fn of_pattern(text: &str, reason: &str) -> InvalidMasking {
@@ -155,50 +170,66 @@ impl Scanner {
     fn may_match(&mut self, text: &[u8]) -> bool {
         let any = self.masker.any.as_ref().zip(self.cache.as_mut());
         any.is_some_and(|(any, (cache, seen))| {
-            seen.unless_known(text, || {
+            let mut is_in = |text: &[u8]| {
+                let must_fold = || !self.masker.are_keys_ascii && !text.is_ascii();
                 any.is_in(text, cache)
-                    || Unescaped::of(text).is_some_and(|it| any.is_in(&it.text, cache))
+                    || must_fold() && any.is_in(&Decoded::folded(text).text, cache)
+            };
+            seen.unless_known(text, || {
+                is_in(text) || Decoded::of_all_escapes(text).is_some_and(|it| is_in(&it.text))
             })
         })
     }
 
     #[inline]
     fn text_that(&mut self, may_match: bool, text: &str) -> Option<String> {
-        let masked = self.bytes_that(may_match, text.as_bytes())?;
-        Some(String::from_utf8(masked).expect("only whole characters are marked"))
+        self.bytes_that(may_match, text.as_bytes()).map(text_of)
     }
 
     #[inline]
     fn bytes_that(&mut self, may_match: bool, text: &[u8]) -> Option<Vec<u8>> {
-        let may_have_card = self.masker.cards && cards::may_be_in(text);
-        (may_have_card || may_match).then(|| self.mask(text, may_have_card, may_match))?
+        (may_match || self.may_have_card(text))
+            .then(|| self.mask(text, may_match, Marks::default()))?
     }
 
-    fn mask(&mut self, text: &[u8], may_have_card: bool, may_match: bool) -> Option<Vec<u8>> {
-        let outer = self.outer_path().to_ascii_lowercase();
-        let (mut marks, masker, kinds) = (Marks::of(text), &self.masker, &mut self.kinds);
-        if may_have_card {
-            cards::mark(text, &mut marks);
-            kinds.cards |= marks.take_news();
+    #[inline]
+    fn may_have_card(&self, text: &[u8]) -> bool {
+        self.masker.cards && !self.spares_cards && may_be_in(text)
+    }
+
+    /// Takes out of the `text` what it finds there, and what has these `other_marks`.
+    fn mask(&mut self, text: &[u8], may_match: bool, other_marks: Marks) -> Option<Vec<u8>> {
+        let mut marks = self.marks_of(text, may_match);
+        marks.add_part(text, &other_marks, |it| it);
+        (!marks.is_empty()).then(|| {
+            self.note_marked(text, &marks);
+            marks.apply(text, &quotes::needed(text, &marks))
+        })
+    }
+
+    fn marks_of(&mut self, text: &[u8], may_match: bool) -> Marks {
+        let mut marks = Marks::default();
+        if may_match {
+            let path = keys::path_of(self.outer_path());
+            let opened = keys::mark(&self.masker.keys, &path, text, &mut marks);
+            self.last_opened = opened.or_else(|| self.opened_within_docker(text));
+            self.kinds.keys |= marks.take_news();
+            matches::mark(&self.masker.patterns, text, &mut marks);
+            self.kinds.patterns |= marks.take_news();
         }
-        if !may_match {
-            return marks.apply();
+        if self.may_have_card(text) {
+            cards::mark(text, all_in(text), &mut marks);
+            self.kinds.cards |= marks.take_news();
         }
-        let unescaped = Unescaped::of(text);
-        for form in [None].into_iter().chain(unescaped.iter().map(Some)) {
-            let text = form.map_or(text, |it| &it.text);
-            let place = |bytes: Range<usize>| form.map_or(bytes.clone(), |it| it.place_of(bytes));
-            keys::for_each_value(&masker.keys, &outer, text, |it| {
-                self.last_opened = self.last_opened.or(OpenValue::at(text, &it));
-                marks.add(place(it), Mark::Secret)
-            });
-            kinds.keys |= marks.take_news();
-            for pattern in &masker.patterns {
-                pattern.for_each_match(text, |it| marks.add(place(it), Mark::Secret));
-            }
-            kinds.patterns |= marks.take_news();
+        marks
+    }
+
+    fn note_marked(&mut self, text: &[u8], marks: &Marks) {
+        if let Some(texts) = &mut self.relations.marked_texts
+            && let Ok(text) = str::from_utf8(text)
+        {
+            texts.push((text.to_owned(), marks.clone()));
         }
-        marks.apply()
     }
 
     /// The end of the path, which is longer than any listed key.

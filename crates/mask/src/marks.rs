@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use crate::{decoded::Decoded, quotes::Quote};
+
 /// Stands for a secret, and does not tell its length.
 pub const STARS: &str = "***";
 
@@ -24,6 +26,16 @@ pub struct Kinds {
 }
 
 impl Kinds {
+    /// Those that [`Self::names`] has named.
+    pub fn named(names: &str) -> Self {
+        let has = |name| names.split(',').any(|it| it == name);
+        Self {
+            cards: has("card"),
+            keys: has("key"),
+            patterns: has("pattern"),
+        }
+    }
+
     /// As in `card,key`.
     pub fn names(self) -> String {
         let all = [
@@ -47,27 +59,39 @@ impl std::ops::BitOr for Kinds {
     }
 }
 
-pub struct Marks<'t> {
-    text: &'t [u8],
-    /// One for each byte, once any is marked.
+/// One for each byte of a text, or none at all while none is marked.
+#[derive(Clone, Default)]
+pub struct Marks {
     marks: Vec<Mark>,
     has_news: bool,
 }
 
-impl<'t> Marks<'t> {
-    pub fn of(text: &'t [u8]) -> Self {
-        Self {
-            text,
-            marks: Vec::new(),
-            has_news: false,
+impl Marks {
+    /// Of a `text` that is masked whole.
+    pub fn all_of(text: &[u8]) -> Self {
+        let mut marks = Self::default();
+        marks.add(text, 0..text.len(), Mark::Secret);
+        marks
+    }
+
+    /// Marks some `bytes` of the `text`, unless they are masked already.
+    pub fn add(&mut self, text: &[u8], bytes: Range<usize>, mark: Mark) {
+        if mark != Mark::Kept && text[bytes.clone()].iter().any(|it| *it != b'*') {
+            self.marks.resize(text.len(), Mark::Kept);
+            (self.marks[bytes].iter_mut()).for_each(|it| *it = mark.max(*it));
+            self.has_news = true;
         }
     }
 
-    pub fn add(&mut self, bytes: Range<usize>, mark: Mark) {
-        if self.text[bytes.clone()].iter().any(|it| *it != b'*') {
-            self.marks.resize(self.text.len(), Mark::Kept);
-            (self.marks[bytes].iter_mut()).for_each(|it| *it = mark.max(*it));
-            self.has_news = true;
+    /// Adds the marks of a `part` of the `text`, each of whose stretches has its `place` there.
+    pub fn add_part(
+        &mut self,
+        text: &[u8],
+        part: &Self,
+        place: impl Fn(Range<usize>) -> Range<usize>,
+    ) {
+        for (bytes, mark) in part.runs() {
+            self.add(text, place(bytes), mark);
         }
     }
 
@@ -76,49 +100,76 @@ impl<'t> Marks<'t> {
         std::mem::take(&mut self.has_news)
     }
 
-    /// `None` if nothing is marked. A number of JSON becomes a string, so that its line can still be parsed.
-    pub fn apply(self) -> Option<Vec<u8>> {
-        self.marks.first()?;
-        let (mut out, mut start) = (Vec::with_capacity(self.text.len()), 0);
-        for run in self.marks.chunk_by(PartialEq::eq) {
-            let text = &self.text[start..start + run.len()];
-            start += run.len();
-            if run[0] == Mark::Kept {
-                out.extend(text);
-                continue;
-            }
-            let length_max = if run[0] == Mark::Digit {
-                usize::MAX
-            } else {
-                STARS.len()
-            };
-            out.resize(out.len() + text.len().min(length_max), b'*');
-        }
-        Some(quote_bare_members(out))
+    pub fn is_empty(&self) -> bool {
+        self.marks.is_empty()
     }
-}
 
-/// Makes `"pan":****1111,` into `"pan":"****1111",`.
-fn quote_bare_members(text: Vec<u8>) -> Vec<u8> {
-    let (mut out, mut copied) = (Vec::new(), 0);
-    for at in (1..text.len()).filter(|&at| text[at] == b'*' && text[at - 1] != b'*') {
-        let before = text[..at].trim_ascii_end();
-        let before = before.strip_suffix(b":").map(<[u8]>::trim_ascii_end);
-        let quote: &[u8] = match before {
-            Some([.., b'\\', b'"']) => b"\\\"",
-            Some([.., b'"']) => b"\"",
-            _ => continue,
-        };
-        let is_of_number = |it: &&u8| matches!(it, b'*' | b'.' | b'0'..=b'9');
-        let end = at + text[at..].iter().take_while(is_of_number).count();
-        if matches!(text[end..].trim_ascii_start(), [b',' | b'}', ..]) {
-            out.extend([&text[copied..at], quote, &text[at..end], quote].concat());
-            copied = end;
+    pub fn has(&self, at: usize) -> bool {
+        self.marks.get(at).is_some_and(|it| *it != Mark::Kept)
+    }
+
+    pub fn has_any_in(&self, mut bytes: Range<usize>) -> bool {
+        bytes.any(|it| self.has(it))
+    }
+
+    /// Whether nothing of the text is left, not even its length.
+    pub fn are_all_secret(&self) -> bool {
+        !self.is_empty() && self.marks.iter().all(|it| *it == Mark::Secret)
+    }
+
+    /// The stretches whose bytes have one mark.
+    pub fn runs(&self) -> impl Iterator<Item = (Range<usize>, Mark)> {
+        let mut end = 0;
+        self.marks.chunk_by(PartialEq::eq).map(move |run| {
+            end += run.len();
+            (end - run.len()..end, run[0])
+        })
+    }
+
+    /// Those of some `bytes`, as a text of their own.
+    pub fn of_part(&self, bytes: Range<usize>) -> Self {
+        Self {
+            marks: match self.has_any_in(bytes.clone()) {
+                true => self.marks[bytes].to_vec(),
+                false => Vec::new(),
+            },
+            has_news: false,
         }
     }
-    if copied == 0 {
-        return text;
+
+    /// Those of the same text once it is `decoded`. A character is marked if any byte of its escape is.
+    pub fn of_decoded(&self, decoded: &Decoded) -> Self {
+        let mut marks = Vec::new();
+        for (bytes, written) in decoded.stretches().filter(|_| !self.is_empty()) {
+            let written = &self.marks[written];
+            match written.len() == bytes.len() {
+                true => marks.extend(written),
+                false => marks.resize(bytes.end, *written.iter().max().unwrap_or(&Mark::Kept)),
+            }
+        }
+        let all = Self {
+            marks,
+            has_news: false,
+        };
+        all.of_part(0..decoded.text.len())
     }
-    out.extend(&text[copied..]);
-    out
+
+    /// The `text` with asterisks for its marked bytes, and with these `quotes`.
+    pub fn apply(&self, text: &[u8], quotes: &[Quote]) -> Vec<u8> {
+        let (mut out, mut quotes) = (Vec::with_capacity(text.len()), quotes.iter().peekable());
+        let mut stars = 0;
+        for (at, (&byte, &mark)) in std::iter::zip(text, &self.marks).enumerate() {
+            if let Some(quote) = quotes.next_if(|it| it.at <= at) {
+                out.resize(out.len() + quote.backslashes, b'\\');
+                out.push(b'"');
+            }
+            stars = if mark == Mark::Secret { stars + 1 } else { 0 };
+            match mark {
+                Mark::Kept => out.push(byte),
+                _ if stars > STARS.len() => {}
+                _ => out.push(b'*'),
+            }
+        }
+        out
+    }
 }

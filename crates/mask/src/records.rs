@@ -5,15 +5,30 @@
 
 use std::{borrow::Cow, collections::HashSet};
 
+use stratum_extract::cards;
+use stratum_logparse::places::may_be_message;
 use stratum_model::{
-    Attributes, EntityRef, Event, KUBERNETES_SERVICE_KEYS, Link, Log, Origin, Span, SpanId,
-    TraceId, Value,
+    Attributes, EntityRef, Event, KUBERNETES_SERVICE_KEYS, Link, Origin, PUSHED_KEYS, PUSHED_LINE,
+    Span, Value,
 };
 
-use crate::{Scanner, cards, escapes::Unescaped, marks::STARS};
+use crate::{
+    Scanner, keys,
+    marks::{Marks, STARS},
+};
 
 /// The attribute by which a stored record says that something of it was masked, and [why](crate::Kinds::names).
 pub const MARK_KEY: &str = "stratum.masked";
+/// The attributes that a node adds to a record before it is masked. No key or pattern is meant for their names.
+const OWN_KEYS: [&str; 7] = [
+    MARK_KEY,
+    PUSHED_LINE,
+    PUSHED_KEYS,
+    "stratum.assumed_zone",
+    "stratum.stated_time",
+    "stratum.truncated",
+    "syslog.truncated",
+];
 
 /// A copy of `$record` in which each `$field` is masked by its `$mask`, if any has something to mask.
 macro_rules! masked {
@@ -26,6 +41,7 @@ macro_rules! masked {
         })
     }};
 }
+pub(crate) use masked;
 
 impl Scanner {
     pub fn origin<'a>(&mut self, origin: &Origin<'a>) -> Option<Origin<'a>> {
@@ -38,63 +54,6 @@ impl Scanner {
             scope_attributes: Self::attributes,
             scope_schema_url: Self::text,
         } but resource_dropped_attributes, scope_dropped_attributes)
-    }
-
-    /// With the attributes that a parser has `added` to it.
-    pub fn log<'a>(
-        &mut self,
-        log: &Log<'a>,
-        added: &Attributes<'a>,
-    ) -> Option<(Log<'a>, Attributes<'a>)> {
-        let own = masked!(self, log: Log {
-            severity_text: Self::text,
-            body: Self::body,
-            attributes: Self::attributes,
-            event_name: Self::text,
-            trace_id: |this, id: &Option<TraceId>| Self::id(this, &id.as_ref()?.0),
-            span_id: |this, id: &Option<SpanId>| Self::id(this, &id.as_ref()?.0),
-        } but time, observed_time, severity_number, dropped_attributes, flags);
-        let of_parser = self.attributes(added);
-        if own.is_none() && of_parser.is_none() {
-            return None;
-        }
-        let mut masked = (
-            own.unwrap_or_else(|| log.clone()),
-            of_parser.unwrap_or_else(|| added.clone()),
-        );
-        if self.kinds.patterns || self.kinds.keys {
-            mask_fields_of_line(log, &mut masked);
-        }
-        let is_kept = |id: &[u8]| !reveals_masked_text(id, log, &masked.0);
-        (masked.0.trace_id, masked.0.span_id) = (
-            masked.0.trace_id.filter(|it| is_kept(&it.0)),
-            masked.0.span_id.filter(|it| is_kept(&it.0)),
-        );
-        Some(masked)
-    }
-
-    /// One that goes on with a value of the log before it is masked whole.
-    fn body<'a>(&mut self, body: &Value<'a>) -> Option<Value<'a>> {
-        if let (Some(open), Value::Text(line)) = (&mut self.open_value, body)
-            && open.takes(line.as_bytes())
-        {
-            self.kinds.keys = true;
-            return Some(STARS.into());
-        }
-        self.last_opened = None;
-        let masked = self.value(body);
-        self.open_value = self.last_opened;
-        masked
-    }
-
-    /// A log's `id` that spells a card is left out. A parser, ours or a sender's, may have taken it out of the text.
-    fn id<T>(&mut self, id: &[u8]) -> Option<Option<T>> {
-        let is_decimal = |it: &u8| it >> 4 < 10 && it & 15 < 10;
-        let is_card = self.masker.cards
-            && id.iter().all(is_decimal)
-            && cards::first_card(&format!("{:x}", number_of(id))).is_some();
-        self.kinds.cards |= is_card;
-        is_card.then_some(None)
     }
 
     pub fn span<'a>(&mut self, span: &Span<'a>) -> Option<Span<'a>> {
@@ -156,7 +115,7 @@ impl Scanner {
         copy
     }
 
-    fn attributes<'a>(&mut self, attributes: &Attributes<'a>) -> Option<Attributes<'a>> {
+    pub(crate) fn attributes<'a>(&mut self, attributes: &Attributes<'a>) -> Option<Attributes<'a>> {
         let mut masked = self.each(attributes, Self::pair)?;
         keep_keys_apart(attributes, &mut masked);
         Some(masked)
@@ -166,22 +125,34 @@ impl Scanner {
         &mut self,
         (key, value): &(Cow<'a, str>, Value<'a>),
     ) -> Option<(Cow<'a, str>, Value<'a>)> {
-        let may_match = self.may_match(key.as_bytes());
+        let is_own = self.path.is_empty() && OWN_KEYS.contains(&&**key);
+        let may_match = !is_own && self.may_match(key.as_bytes());
         let new_value = match value {
             Value::Empty => None,
-            _ if may_match && self.is_listed(key) => {
-                let stars = Some(Value::from(STARS)).filter(|it| it != value);
-                self.kinds.keys |= stars.is_some();
-                stars
+            _ if may_match && self.is_listed(key) => self.whole_value(key, value),
+            Value::Text(names) if is_own && key == PUSHED_KEYS => {
+                let names = Vec::from_iter(names.split(',').map(str::to_owned));
+                let masked = self.each(&names, |this, it| this.text(it));
+                masked.map(|it| Value::Text(it.join(",").into()))
+            }
+            _ if is_own && key == PUSHED_LINE => {
+                let marks = self.relations.of_pushed_line.clone();
+                self.value_with(value, marks)
             }
             _ if has_members(value) => {
-                let length = self.path.len();
+                let (marks, length) = (self.marks_of_field(key, value), self.path.len());
                 self.path.extend([key, "."]);
-                let masked = self.value(value);
+                let masked = self.value_with(value, marks);
                 self.path.truncate(length);
                 masked
             }
-            _ => self.value(value),
+            _ => {
+                let marks = self.marks_of_field(key, value);
+                self.spares_cards = self.is_datadog_id(key, value);
+                let masked = self.value_with(value, marks);
+                self.spares_cards = false;
+                masked
+            }
         };
         let new_key = self.text_that(may_match, key);
         (new_key.is_some() || new_value.is_some()).then(|| {
@@ -190,11 +161,64 @@ impl Scanner {
         })
     }
 
-    fn is_listed(&self, key: &str) -> bool {
-        let path = [self.outer_path(), key].concat();
+    /// Of an attribute whose `key` is listed.
+    fn whole_value<'a>(&mut self, key: &str, value: &Value<'a>) -> Option<Value<'a>> {
+        // A parser may have read the pairs of a message.
+        if let (Value::Text(text), true) = (value, may_be_message(key)) {
+            self.note_marked(text.as_bytes(), &Marks::all_of(text.as_bytes()));
+        }
+        let stars = Some(Value::from(STARS)).filter(|it| it != value);
+        self.kinds.keys |= stars.is_some();
+        stars
+    }
+
+    pub(crate) fn is_listed(&self, key: &str) -> bool {
+        let name = [self.outer_path(), key].concat();
         // Only a key that is its very name masks a service, or the key `name` would make all services one.
-        let is_service = path == "service.name" || KUBERNETES_SERVICE_KEYS.contains(&&*path);
+        let is_service = name == "service.name" || KUBERNETES_SERVICE_KEYS.contains(&&*name);
+        let path = keys::path_of(&name);
         (self.masker.keys.iter()).any(|it| it.names(&path) && (!is_service || it.is(&path)))
+    }
+
+    #[inline]
+    fn is_datadog_id(&self, key: &str, value: &Value) -> bool {
+        let is_number = || match value {
+            Value::Text(text) => text.parse::<u64>().is_ok(),
+            other => matches!(other, Value::Int(_)),
+        };
+        key.ends_with("_id")
+            && is_number()
+            && cards::names_datadog_id(&[self.outer_path(), key].concat())
+    }
+
+    /// Those that an attribute has where it is written in another text of its log.
+    #[inline]
+    fn marks_of_field(&self, key: &str, value: &Value) -> Marks {
+        let fields = &self.relations.fields;
+        if fields.is_empty() || matches!(value, Value::Bytes(_) | Value::Map(_) | Value::Array(_)) {
+            return Marks::default();
+        }
+        let name = || [self.outer_path(), key].concat();
+        fields.marks_of(name, value.text(&mut String::new()))
+    }
+
+    /// Of a text or a scalar that has these `marks` besides its own.
+    #[inline]
+    pub(crate) fn value_with<'a>(&mut self, value: &Value<'a>, marks: Marks) -> Option<Value<'a>> {
+        if marks.is_empty() {
+            return self.value(value);
+        }
+        let mut scratch = String::new();
+        let text = match value {
+            Value::Bytes(bytes) => bytes,
+            other => other.text(&mut scratch).as_bytes(),
+        };
+        let may_match = self.may_match(text);
+        let masked = self.mask(text, may_match, marks)?;
+        Some(match value {
+            Value::Bytes(_) => Value::Bytes(masked.into()),
+            _ => Value::Text(crate::text_of(masked).into()),
+        })
     }
 
     /// A number in which anything is masked becomes a text.
@@ -219,30 +243,6 @@ impl Scanner {
     }
 }
 
-/// Whether an `id` is spelt in a text of the log that was `sent`, and no longer in the `masked` one. It may be
-/// hexadecimal, with dashes or without its leading zeros, or decimal as Datadog's are.
-pub fn reveals_masked_text<'a>(id: &[u8], sent: &Log<'a>, masked: &Log<'a>) -> bool {
-    let spellings = [format!("{:x}", number_of(id)), number_of(id).to_string()];
-    let plain = |value| both_forms_of(value).replace('-', "").to_ascii_lowercase();
-    changed_values(sent, masked).any(|(before, after)| {
-        let (before, after) = (plain(before), plain(after));
-        (spellings.iter()).any(|it| before.contains(it) && !after.contains(it))
-    })
-}
-
-fn number_of(id: &[u8]) -> u128 {
-    (id.iter()).fold(0, |number, it| number << 8 | u128::from(*it))
-}
-
-/// The body and the values of attributes, each before and after it was masked.
-fn changed_values<'l, 'a>(
-    sent: &'l Log<'a>,
-    masked: &'l Log<'a>,
-) -> impl Iterator<Item = (&'l Value<'a>, &'l Value<'a>)> {
-    let values = std::iter::zip(&sent.attributes, &masked.attributes).map(|it| (&it.0.1, &it.1.1));
-    (values.chain([(&sent.body, &masked.body)])).filter(|it| it.0 != it.1)
-}
-
 /// A parser leaves a list as its JSON.
 fn has_members(value: &Value) -> bool {
     match value {
@@ -264,44 +264,4 @@ fn keep_keys_apart<'a>(sent: &Attributes<'a>, masked: &mut Attributes<'a>) {
             *key = format!("{first}_{}", numbers.next().unwrap_or_default()).into();
         }
     }
-}
-
-/// A parser takes values out of their lines, where `password=\S+` no longer matches them. So an attribute is masked too if
-/// it is made of the words of a text that was masked, and one of those words is gone from that text.
-fn mask_fields_of_line<'a>(sent: &Log<'a>, (log, added): &mut (Log<'a>, Attributes<'a>)) {
-    // An attribute that is masked whole is a value itself, and no line.
-    let (before, after): (Vec<_>, Vec<_>) = changed_values(sent, log)
-        .filter(|it| *it.0 == sent.body || *it.1 != Value::from(STARS))
-        .map(|it| (both_forms_of(it.0), both_forms_of(it.1)))
-        .unzip();
-    let [before, after] = [&before, &after]
-        .map(|texts| HashSet::<_>::from_iter(texts.iter().flat_map(|it| words(it))));
-    let is_taken_out = |text: &str| {
-        words(text).all(|it| before.contains(it)) && words(text).any(|it| !after.contains(it))
-    };
-    for (_, value) in log.attributes.iter_mut().chain(added) {
-        if is_taken_out(&text_of(value)) {
-            *value = STARS.into();
-        }
-    }
-}
-
-/// Its text, and then the same with its escapes read.
-fn both_forms_of(value: &Value) -> String {
-    let text = text_of(value);
-    match Unescaped::of(text.as_bytes()) {
-        Some(it) => text + " " + &String::from_utf8_lossy(&it.text),
-        None => text,
-    }
-}
-
-fn text_of(value: &Value) -> String {
-    match value {
-        Value::Bytes(bytes) => String::from_utf8_lossy(bytes).into(),
-        other => other.to_text(),
-    }
-}
-
-fn words(text: &str) -> impl Iterator<Item = &str> {
-    (text.split(|it: char| !it.is_alphanumeric())).filter(|it| !it.is_empty())
 }

@@ -1,3 +1,7 @@
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use serde_json::{Value as Json, json};
+use stratum_extract::cards::first_card;
+use stratum_format::Additions;
 use stratum_model::{Event, Link, Log, Origin, Span, SpanId, TraceId, Value};
 
 use super::*;
@@ -208,7 +212,9 @@ fn those_lines_may_be_logs_of_their_own() {
             body: line.unwrap_or(case).into(),
             ..Log::default()
         };
-        let body = scanner.log(&log, &Vec::new()).map(|it| it.0.body);
+        let body = scanner
+            .log(&log, &Additions::default(), None)
+            .map(|it| it.0.body);
         assert_eq!(body, masked.map(Value::from), "{case}");
     }
 }
@@ -223,7 +229,8 @@ fn a_log_loses_an_id_that_would_give_away_what_is_masked() {
         ("paid", "378282246310005", false),
         ("paid", "4111111111111112", true),
         ("trace_id=4111111111111111", CARD, false),
-        ("dd.trace_id=4111111111111111", &datadog, false),
+        ("dd.trace_id=4111111111111111", &datadog, true),
+        ("dd.trace_id=1 pan=4111111111111111", &datadog, false),
         ("secret=1-5759E988-BD862E3FE1BE46A994272793", other, false),
         (&format!("secret=a trace_id={other}"), other, true),
     ] {
@@ -234,7 +241,9 @@ fn a_log_loses_an_id_that_would_give_away_what_is_masked() {
             ..Log::default()
         };
         let mut scanner = scanner(&["secret"], &[]);
-        let masked = scanner.log(&log, &Vec::new()).map(|it| it.0);
+        let masked = scanner
+            .log(&log, &Additions::default(), None)
+            .map(|it| it.0);
         assert_eq!(masked.is_some(), scanner.take_kinds() != Kinds::default());
         let masked = masked.unwrap_or(log.clone());
         assert_eq!(
@@ -370,10 +379,14 @@ fn no_text_of_a_record_is_passed_over() {
         status_message: text(),
         ..Span::new(TraceId([1; 16]), SpanId([2; 8]))
     };
+    let additions = Additions {
+        attributes: attributes(),
+        ..Additions::default()
+    };
     let mut scanner = scanner(&[], &[]);
     let masked = (
         scanner.origin(&origin).unwrap(),
-        scanner.log(&log, &attributes()).unwrap(),
+        scanner.log(&log, &additions, None).unwrap(),
         scanner.span(&span).unwrap(),
     );
     let printed = format!("{masked:?}");
@@ -393,7 +406,14 @@ fn masked_attributes(mut scanner: Scanner, body: &str, attributes: Vec<(&str, Va
             .collect(),
         ..Log::default()
     };
-    Value::Map(scanner.log(&log, &Vec::new()).unwrap().0.attributes).to_text()
+    Value::Map(
+        scanner
+            .log(&log, &Additions::default(), None)
+            .unwrap()
+            .0
+            .attributes,
+    )
+    .to_text()
 }
 
 #[test]
@@ -503,5 +523,261 @@ fn any_text_stays_utf_8_and_any_bytes_are_taken() {
         let masked = scanner.text(&text);
         assert!(masked.is_some() || first_card(&text).is_none(), "{text}");
         scanner.bytes(&text.as_bytes()[..text.len() - 1]);
+    }
+}
+
+#[test]
+fn a_value_ends_outside_what_it_opens() {
+    check(
+        scanner(&["cvv", "card", "password"], &[]),
+        &[
+            r#"Pay { cvv: Some("7 1"), amount: 5 } -> Pay { cvv: ***, amount: 5 }"#,
+            r#"Pay(cvv: Optional("731")) -> Pay(cvv: ***)"#,
+            r#"url.Values{"cvv":[]string{"731"}} -> url.Values{"cvv":"***"}"#,
+            r#"password=b"7 1" ok -> password=*** ok"#,
+            r#"password=a"731 user="ann" -> password=*** user="ann""#,
+            "password=a(731 user=ann -> password=*** user=ann",
+            "card=Card(holder=Ann, expiry=1227) ok -> card=*** ok",
+            r#"card: Card { holder: "A }" }, id: 7 -> card: ***, id: 7"#,
+            "card: Card {\n    holder: Ann,\n},\nid: 7 -> card: ***,\nid: 7",
+            "card=<a>x <a>y</a> z</a> ok -> card=*** ok",
+            r#"7,"{""cvv"":""731""}",8 -> 7,"{""cvv"":"***"}",8"#,
+            r#"msg="got password="a b" ok" -> msg="got password="***" ok""#,
+            r#"a 5" disk password="a b" -> a 5" disk password="***""#,
+            r#"cvv=731,user="ann" -> cvv=***,user="ann""#,
+            "password=\"a\nb\" ok -> password=\"***\" ok",
+            r#"cut {"m":"{\"password\":\"a b -> cut {"m":"{\"password\":\"***"#,
+            "cvv_2=731 pay[cvv]=731 -> cvv_2=*** pay[cvv]=***",
+        ],
+    );
+}
+
+#[test]
+fn a_key_masks_the_elements_under_it() {
+    let long = format!(r#"xmlns:a="{}""#, "x".repeat(300));
+    check(
+        scanner(&["cvv", "card"], &[]),
+        &[
+            "<a><card><holder>Ann</holder></card>5</a> -> <a><card>***</card>5</a>",
+            "<Card>\n  <card>1</card>\n  <b>2</b>\n</Card> 5 -> <Card>\n  ***\n</Card> 5",
+            "<card><![CDATA[</card>]]>a</card> -> <card>***</card>",
+            &format!("<a:cvv {long}>731</a:cvv> -> <a:cvv {long}>***</a:cvv>"),
+            "<card><holder>Ann\nok -> <card>***\nok",
+        ],
+    );
+}
+
+#[test]
+fn what_is_never_closed_ends_with_its_line_or_its_string() {
+    check(
+        scanner(&["card", "token"], &[]),
+        &[
+            "no Optional<CreditCard> order=17\n\tat shop.Cart.pay(Cart.java:1)",
+            "Unexpected token: { at 0\n  at f(a.js:1) -> Unexpected token: ***\n  at f(a.js:1)",
+            "Invalid token:\n\tat shop.Cart.pay(Cart.java:1)",
+            r#"{"m":"token: { at 0","n":1} -> {"m":"token: ***","n":1}"#,
+            r#"{"m":"token: ' at 0","n":"it's"} -> {"m":"token: '***","n":"it's"}"#,
+            r#"{"m":"/pay?token=","n":"Invalid token:","o":1}"#,
+            r#"msg="Invalid token:" n=1 {'m': 'no token:', 'n': 1}"#,
+            "token:\nport: 1",
+            "token=\n  charged",
+            "token:\n INFO 2027-01-10T04:00:00Z charged",
+        ],
+    );
+}
+
+#[test]
+fn a_key_matches_in_any_case_of_any_script() {
+    let scanner = || scanner(&["пароль", "contraseña", "şifre", "κωδικός", "pin"], &[]);
+    check(
+        scanner(),
+        &[
+            "Пароль=abcd CONTRASEÑA: abcd -> Пароль=*** CONTRASEÑA: ***",
+            "İİ ŞİFRE=abcd ΚΩΔΙΚΌΣ=abcd é -> İİ ŞİFRE=*** ΚΩΔΙΚΌΣ=*** é",
+            r#"{"\u041fароль":1234} -> {"\u041fароль":"***"}"#,
+        ],
+    );
+    let names = ["ПАРОЛЬ", "card[PIN]", "pin[0]", "a[pin_2][b]", "pins[0]"];
+    assert_eq!(
+        masked_attributes(scanner(), "", names.map(|it| (it, "a".into())).into()),
+        r#"{"ПАРОЛЬ":"***","card[PIN]":"***","pin[0]":"***","a[pin_2][b]":"***","pins[0]":"a"}"#
+    );
+}
+
+#[test]
+fn the_largest_setting_compiles() {
+    let keys = Vec::from_iter((0..64).map(|it| format!("{}{it:02}", "ΚȺ".repeat(31))));
+    scanner(&Vec::from_iter(keys.iter().map(|it| &**it)), &[]);
+}
+
+#[test]
+fn a_pattern_takes_no_more_of_an_object_than_it_needs() {
+    check(
+        scanner(
+            &[],
+            &[
+                r"token=\S+",
+                r"\S+@\S+",
+                r#""pin":"\w+""#,
+                r#""a":1,"b":\d+"#,
+            ],
+        ),
+        &[
+            r#"{"m":"token=abc\nok","n":1} -> {"m":"***\nok","n":1}"#,
+            r#"{"n":1,"o":{"to":"a@b.c"},"p":2} -> {"n":1,"o":{"to":"***"},"p":2}"#,
+            r#"{"pin":"1234","n":1} -> {***,"n":1}"#,
+            r#"{"a":1,"b":234,"n":1} -> {***,"n":1}"#,
+        ],
+    );
+}
+
+#[test]
+fn datadogs_ids_are_no_cards() {
+    check(
+        scanner(&[], &[]),
+        &[
+            "dd.trace_id=4111111111111111 dd.span_id=4111111111111111",
+            r#"{"dd":{"env":"a","span_id":"4111111111111111"},"dd.trace_id": 4111111111111111}"#,
+            r#"{"dd":{},"span_id":"4111111111111111"} -> {"dd":{},"span_id":"************1111"}"#,
+        ],
+    );
+    let attributes = vec![("dd.trace_id", CARD.into()), ("order_id", CARD.into())];
+    assert_eq!(
+        masked_attributes(scanner(&[], &[]), "", attributes),
+        r#"{"dd.trace_id":"4111111111111111","order_id":"************1111"}"#
+    );
+}
+
+/// These are what 2d182926 gives.
+#[test]
+fn the_stored_names_of_services_never_change() {
+    for (sent, stored) in [
+        ("pay-4111111111111111-eu", "pay-************1111-eu"),
+        ("4111 1111 1111 1111=2512101", "**** **** **** 1111=***"),
+        (
+            "dd.trace_id=4111111111111111",
+            "dd.trace_id=************1111",
+        ),
+        (r#"a":4111111111111111,"#, r#"a":"************1111","#),
+        ("[4111111111111111]", "[************1111]"),
+    ] {
+        assert_eq!(mask_in_service_name(sent).as_deref(), Some(stored));
+    }
+    assert_eq!(mask_in_service_name("pay-4111111111111112"), None);
+}
+
+#[test]
+fn a_field_loses_only_what_is_masked_where_it_is_written() {
+    let attributes = vec![
+        ("cvv", Value::Int(200)),
+        ("status", Value::Int(200)),
+        ("to", "/a?token=abcdefgh".into()),
+        ("copy", "abcdefgh".into()),
+        ("user", "administrator".into()),
+        ("password", "administrator".into()),
+        ("merchant", "acme-books".into()),
+    ];
+    let line = "cvv=200 status=200 to=/a?token=abcdefgh user=administrator password=administrator ann@acme-books.com";
+    let patterns = [r"cvv=\d+", r" password=\S+", r"token=\w+", r"\w+@\S+"];
+    assert_eq!(
+        masked_attributes(scanner(&[], &patterns), line, attributes),
+        r#"{"cvv":"***","status":200,"to":"/a?***","copy":"***","user":"administrator","password":"***","merchant":"acme-books"}"#
+    );
+}
+
+/// A random value of JSON, whose strings are made of the pieces of every notation, or are JSON themselves.
+fn random_json(random: &mut SmallRng, depth: u32) -> Json {
+    let pieces = [
+        "cvv", "cvv", "=", ":", "\"", "'", "\\", " ", "\n", "{", "}", "[", "]", "(", "<cvv>",
+        "</cvv>", ",", "é", "|", CARD, "a", "\":",
+    ];
+    let text = |random: &mut SmallRng| {
+        String::from_iter((0..random.random_range(0..6)).map(|_| *pieces.choose(random).unwrap()))
+    };
+    let count = random.random_range(0..4);
+    match random.random_range(0..if depth == 0 { 4 } else { 8 }) {
+        0 => [
+            json!(-4_111_111_111_111_111_i64),
+            json!(1.5),
+            json!(null),
+            json!(true),
+        ]
+        .choose(random)
+        .unwrap()
+        .clone(),
+        1..4 => text(random).into(),
+        4 => random_json(random, depth - 1).to_string().into(),
+        5 => (0..count).map(|_| random_json(random, depth - 1)).collect(),
+        _ => {
+            let name = |random: &mut SmallRng| {
+                if random.random() {
+                    text(random)
+                } else {
+                    "cvv".into()
+                }
+            };
+            Json::from_iter((0..count).map(|_| (name(random), random_json(random, depth - 1))))
+        }
+    }
+}
+
+fn has_a_cvv(json: &Json) -> bool {
+    let is_masked = |it: &Json| {
+        it.as_str()
+            .is_some_and(|it| it.bytes().all(|it| it == b'*'))
+    };
+    match json {
+        Json::Object(all) => all
+            .iter()
+            .any(|it| (it.0 == "cvv" && !is_masked(it.1)) || has_a_cvv(it.1)),
+        Json::Array(all) => all.iter().any(has_a_cvv),
+        Json::String(text) => serde_json::from_str(text).is_ok_and(|it| has_a_cvv(&it)),
+        _ => false,
+    }
+}
+
+#[test]
+fn keys_and_cards_leave_json_valid_and_without_their_values() {
+    let (mut scanner, mut random) = (scanner(&["cvv"], &[]), SmallRng::seed_from_u64(1));
+    for number in 0..30_000 {
+        let sent = json!({ "a": random_json(&mut random, 4), "z": "kept" });
+        let text = if number % 2 == 0 {
+            format!("{sent}")
+        } else {
+            format!("{sent:#}")
+        };
+        let masked = scanner.text(&text).unwrap_or(text.clone());
+        let stored: Json =
+            serde_json::from_str(&masked).unwrap_or_else(|_| panic!("{text}\n{masked}"));
+        assert!(
+            stored["z"] == "kept" && !has_a_cvv(&stored),
+            "{text}\n{masked}"
+        );
+    }
+}
+
+/// Each of these took the square of its length in some version of the reader: minutes, where it now takes a moment.
+#[test]
+fn a_text_that_opens_values_without_end_is_masked_in_bounded_time() {
+    let mut scanner = scanner(&["pin"], &[]);
+    for piece in [
+        "pin",
+        "pin=a( ",
+        "pin: {\n",
+        "<pin>\n",
+        "a<pin>",
+        "pin=\"\n'",
+        r#"{"pin":"#,
+        r"\u005c",
+        "pin[",
+        "pin=* ",
+    ] {
+        let text = piece.repeat((1 << 20) / piece.len()) + "x pin=secret";
+        assert!(!scanner.text(&text).unwrap().contains("secret"), "{piece}");
+        let log = Log {
+            attributes: vec![(text.into(), "a".into())],
+            ..Log::default()
+        };
+        assert!(scanner.log(&log, &Additions::default(), None).is_some());
     }
 }

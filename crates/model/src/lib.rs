@@ -11,6 +11,7 @@ mod masking;
 mod nested_keys;
 mod object;
 mod purge;
+mod pushed;
 mod rate;
 mod record;
 mod rejection;
@@ -32,6 +33,7 @@ pub use masking::Masking;
 pub use nested_keys::NestedKeys;
 pub use object::{Extent, Kind, ObjectName, checksum};
 pub use purge::{PurgeMark, PurgeState, Region};
+pub use pushed::{PUSHED_KEYS, PUSHED_LINE};
 pub use rate::MovingRate;
 pub use record::{
     EntityRef, Event, Level, Link, Log, Origin, Signal, Span, SpanKind, SpanStatus, StoredSpan,

@@ -46,7 +46,7 @@ pub use sources::{Counter, RollupPlan, Share, Sources, assert_tiled};
 pub use stratum_extract::{
     CompiledRegex, EVERY_KEY, EXACT_FLOAT_MAX, Extraction, Extractor, LOTS, Member, NAMED_UNITS,
     Number, Quantity, RegexBudget, RegexError, RegexUse, Subnet, UNINTERRUPTED_STEPS_MAX,
-    as_duration, as_number, for_each_leaf, lot_of, members_of_line, members_of_value, union_of,
-    unit_of,
+    as_duration, as_number, cards::first_card, for_each_leaf, lot_of, members_of_line,
+    members_of_value, union_of, unit_of,
 };
 pub use stratum_format::{AttributeMap, Column, Fixed, SERVICE_BYTES_MAX, Storage};

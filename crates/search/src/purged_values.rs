@@ -5,7 +5,8 @@
 
 use stratum_model::Signal;
 use stratum_plan::{
-    AttributeMap, Column, EVERY_KEY, Extraction, Fixed, Pattern, Predicate, Scalar, Storage, like,
+    AttributeMap, Column, EVERY_KEY, Extraction, Fixed, Pattern, Predicate, Scalar, Storage,
+    first_card, like,
 };
 
 use crate::{
@@ -95,8 +96,15 @@ pub(crate) fn with_secret(signal: Signal, term: &Term) -> Result<Predicate> {
         return Err(Mistake::new(term.at.clone(), "write stratum.has:card"));
     }
     let texts = texts_of(signal).chain([Fixed::Service.into()]);
-    Ok(Predicate::any(texts.map(|it| {
-        Predicate::Exists(it.extract(Extraction::CardNumber))
+    let lists = [Fixed::Events, Fixed::Links].map(Scalar::from);
+    Ok(Predicate::any(texts.map(|text| {
+        let is_json = lists.contains(&text)
+            || matches!(text, Scalar::Extract(_, Extraction::AsJson))
+            || text == Scalar::scope_attributes();
+        Predicate::Exists(text.extract(match is_json {
+            true => Extraction::CardNumberInJson,
+            false => Extraction::CardNumber,
+        }))
     })))
 }
 
@@ -174,9 +182,7 @@ fn names_a_service_or_level(term: &Term) -> bool {
 }
 
 fn is_value(term: &Term) -> bool {
-    !names_a_service_or_level(term)
-        && term.field.as_deref() != Some(HAS)
-        && !value_of(term).is_empty()
+    !names_a_service_or_level(term) && !value_of(term).is_empty()
 }
 
 /// Without the quotes or the stars around it.
@@ -197,6 +203,9 @@ fn pieces_of(value: &str, form: Form) -> Vec<&str> {
 
 /// This and the next two take a `text` in lower case.
 fn occurs(text: &str, term: &Term) -> bool {
+    if term.field.as_deref() == Some(HAS) {
+        return first_card(text).is_some();
+    }
     let value = value_of(term).to_lowercase();
     let mut pieces = pieces_of(&value, term.form).into_iter();
     (pieces.try_fold(text, |rest, it| Some(rest.split_once(it)?.1))).is_some()
@@ -204,7 +213,7 @@ fn occurs(text: &str, term: &Term) -> bool {
 
 fn quotes(text: &str, term: &Term) -> bool {
     match term.field.as_deref() {
-        Some(ANYWHERE) => occurs(text, term),
+        Some(ANYWHERE | HAS) => occurs(text, term),
         _ => has_word(text, &value_of(term)),
     }
 }
@@ -255,6 +264,24 @@ mod tests {
         );
         check(purge("* | parse json | where u:ann"), &["ann"], &[], &[]);
         check(purge("41*11"), &["41*11"], &["4100011"], &["1141"]);
+    }
+
+    #[test]
+    fn any_card_number_is_a_value_of_the_term_for_them() {
+        let others = ["card", "4111111111111112"];
+        check(
+            purge("stratum.has:card"),
+            &["pan=4111111111111111"],
+            &[],
+            &others,
+        );
+        let cards = ["web 4111 1111 1111 1111", "378282246310005"];
+        check(
+            purge("service:web stratum.has:card"),
+            &cards[..1],
+            &cards[1..],
+            &["web"],
+        );
     }
 
     #[test]

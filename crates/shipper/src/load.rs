@@ -13,6 +13,7 @@ use std::{
 use indicatif::{ProgressBar, ProgressStyle};
 use itertools::Itertools;
 use stratum_cli::{
+    client::Takes,
     failure::{Failure, Result},
     output::counted,
     say,
@@ -40,7 +41,7 @@ const SETTLING_PAUSE: Duration = Duration::from_millis(500);
 struct Load {
     setup: Setup,
     /// Of the logs that the node accepts.
-    age_max: Duration,
+    takes: Takes,
     totals: Totals,
 }
 
@@ -52,13 +53,13 @@ pub async fn run(paths: &[PathBuf], setup: Setup) -> Result<()> {
     let has_files = !paths.iter().all(|path| is_pipe(path));
     let key = (!has_files).then_some("");
     let probe = || setup.client.probe_exports(compress(&[]), key);
-    let age_max = match probe().await? {
-        Ok(age_max) => age_max,
+    let takes = match probe().await? {
+        Ok(takes) => takes,
         Err(_) => Retries::new().retry(|| async { probe().await? }).await?,
     };
     let mut load = Load {
         setup,
-        age_max,
+        takes,
         totals: Totals::default(),
     };
     // Each file is open until it is loaded.
@@ -169,7 +170,14 @@ impl Load {
         };
         let service = owner.service_of_lines(&file_identity::original_name_of(name));
         let calendar = parsing.calendar(None);
-        let encoder = Encoder::new(service, owner.host.clone(), calendar, self.age_max, None);
+        let mut encoder = Encoder::new(
+            service,
+            owner.host.clone(),
+            calendar,
+            self.takes.age_max,
+            None,
+        );
+        encoder.sends_unnamed_texts = self.takes.texts_of_pipes;
         let progress = progress_of(path);
         let grace = stop::Grace::begin();
         let lines = Lines::of_pipe(path.to_owned(), progress.clone());
@@ -190,9 +198,9 @@ impl Load {
         // A year that a line leaves out is guessed from this, which stands still once the file is whole.
         let written = file.source.metadata.modified().ok();
         let container = Container::of_log(path);
-        let mut encoder = self
-            .setup
-            .encoder_of(&file.known, container, written, self.age_max);
+        let mut encoder =
+            self.setup
+                .encoder_of(&file.known, container, written, self.takes.age_max);
         encoder.look_ahead_in(&file.source);
         let progress = progress_of(path);
         let lines = file.source.lines(path.to_owned(), progress.clone());

@@ -10,11 +10,11 @@ use opentelemetry_proto::tonic::{
 };
 use prost::Message;
 use serde_json::Value;
-use stratum_logparse::{Calendar, Content, Parser, Record, Sequel, Splitter};
+use stratum_logparse::{Calendar, Content, Parser, RECORD_BYTES_MAX, Record, Sequel, Splitter};
 use stratum_model::Nanos;
 
 use super::{
-    file_identity::{Uid, Uids},
+    file_identity::{Uid, Uids, uid},
     parsing,
     source::Source,
 };
@@ -31,6 +31,8 @@ pub struct Encoder {
     pub resource: Vec<(&'static str, String)>,
     /// For the attribute `log.file.name` of each log.
     pub file_name: Option<String>,
+    /// Whether the nodes take the text of a line that has no uid, as those of a pipe have none.
+    pub sends_unnamed_texts: bool,
     /// So many lines may have been sent by a release that read `[]` as text.
     pub earlier_lines: u64,
     /// So many lines come before the last that began a log while nothing else was held.
@@ -65,6 +67,7 @@ impl Encoder {
             host,
             resource: Vec::new(),
             file_name: None,
+            sends_unnamed_texts: false,
             earlier_lines: 0,
             lines_before_log: 0,
             calendar,
@@ -100,7 +103,7 @@ impl Encoder {
 
     /// Of the open request, roughly.
     pub fn bytes(&self) -> usize {
-        self.parser.bytes()
+        self.parser.bytes().max(self.parser.line_bytes())
     }
 
     /// How many lines of the closed requests seem to state a time that they were not given.
@@ -208,7 +211,10 @@ impl Encoder {
         if sequel == Sequel::End {
             (self.splitter).finish(|text, uid| self.parser.push(text, uid));
         }
-        let records = self.parser.take(sequel);
+        let mut records = self.parser.take(sequel);
+        if self.uids.is_none() && !self.sends_unnamed_texts {
+            records.iter_mut().for_each(|it| it.line = None);
+        }
         parsing::announce_zone(self.calendar.zone, self.parser.last_local_time());
         Request {
             records,
@@ -257,15 +263,18 @@ impl Request {
             };
             let further = take_further_lines(&mut record);
             for (separator, mut line) in [(None, record)].into_iter().chain(further) {
-                let uid = line.tag.take();
+                let (uid, text) = (line.tag.take(), line.line.take());
                 let log = logs.push_mut(log_of(line));
                 if let Some(name) = &self.file_name
                     && !log.attributes.iter().any(|it| it.key == FILE_NAME_KEY)
                 {
                     (log.attributes).push(attribute(FILE_NAME_KEY.into(), name.as_str().into()));
                 }
-                if let Some(uid) = uid {
-                    uid.attach(log, separator);
+                let text = text.filter(|it| log.encoded_len() + it.len() <= RECORD_BYTES_MAX);
+                match (uid, text) {
+                    (Some(uid), text) => uid.attach(log, separator, text),
+                    (None, Some(text)) => uid::attach_text(log, text),
+                    (None, None) => {}
                 }
             }
         }
@@ -320,6 +329,7 @@ fn take_further_lines(
         let line = Record {
             time: line.time,
             body,
+            line: None,
             content,
             tag: line.tag,
             further_lines: Vec::new(),

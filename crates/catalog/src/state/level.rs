@@ -48,6 +48,8 @@ impl Level {
     pub const PUSHED_LINES: Self = Self(3);
     /// A tenant may have write rules. A node that knew none would store what is to be masked.
     pub const WRITE_RULES: Self = Self(3);
+    /// `stratum ingest` sends the text of each line of a pipe, for masking. An earlier node would store it as an attribute.
+    pub const TEXTS_OF_PIPES: Self = Self(4);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
     pub const NEWEST: Self = Self(4);
 

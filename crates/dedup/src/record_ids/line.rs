@@ -4,13 +4,18 @@
 //! another log. A loader therefore ends the log's attributes with [`KEY`], which is not stored:
 //!
 //! ```text
-//! stratum.line = [name, separator, ...]
+//! stratum.line = [name, separator, text, ...]
 //! ```
 //!
 //! - `name` alone identifies the log in its tenant. If it is unset, the `log.record.uid` is the
 //!   name. If it is set, a uid is the program's own, and the log has that uid's usual id as well.
 //! - If `separator` is a text of line feeds, the log continues the line before it (`joins`).
+//! - `text` is the line as it was written, if the body is only its message. It is for masking.
 //! - Further items are ignored.
+//!
+//! A line of a pipe has no name. Its [`KEY`] has only the text, as bytes.
+
+use std::borrow::Cow;
 
 use ahash::AHashMap;
 use stratum_model::{Log, Nanos, Origin, Rejection, Value};
@@ -33,6 +38,22 @@ pub fn named_line(name: String, time: Nanos) -> Log<'static> {
 pub fn line_name<'l>(log: &'l Log) -> Option<&'l str> {
     match Line::of(log)?.name {
         Value::Text(name) => Some(name),
+        _ => None,
+    }
+}
+
+/// Takes the text of its line off a log, before its ids are worked out.
+pub fn take_text_of_line<'a>(log: &mut Log<'a>) -> Option<Cow<'a, str>> {
+    let is_named = Line::of(log).is_some();
+    let text = match log.attributes.last_mut()? {
+        (_, Value::Array(items)) if is_named => items.drain(items.len().min(2)..).next()?,
+        (key, Value::Bytes(_)) if key == KEY => log.attributes.pop()?.1,
+        _ => return None,
+    };
+    match text {
+        Value::Text(text) => Some(text),
+        Value::Bytes(Cow::Borrowed(bytes)) => Some(String::from_utf8_lossy(bytes)),
+        Value::Bytes(bytes) => Some(String::from_utf8_lossy(&bytes).into_owned().into()),
         _ => None,
     }
 }

@@ -3,27 +3,17 @@
 //! A retry is sought by its service, and the masking may have changed since the last try. So the name must not depend on
 //! the setting more than by a choice among [`stored_names`], all of which follow from the name that was sent.
 
-use std::sync::{Arc, LazyLock};
-
 use stratum_dedup::Sealer;
 use stratum_format::RowsBuilder;
-use stratum_mask::{Masker, Scanner};
-use stratum_model::{Masking, Origin, Value};
+use stratum_mask::{Scanner, mask_in_service_name};
+use stratum_model::{Origin, Value};
 
 const KEY: &str = "service.name";
-
-static CARDS: LazyLock<Arc<Masker>> = LazyLock::new(|| {
-    let masking = Masking {
-        cards: true,
-        ..Masking::default()
-    };
-    Arc::new(Masker::new(&masking).expect("it has no key or pattern"))
-});
 
 /// All that a service which was `sent` so can have in a row: itself, the same with its cards masked, and its pseudonym.
 /// Only a tenant that has ever masked anything has a `sealer`.
 pub(crate) fn stored_names(sent: &str, sealer: Option<Sealer>) -> impl Iterator<Item = String> {
-    let masked = sealer.map(|it| [CARDS.scanner().text(sent), Some(pseudonym(sent, it))]);
+    let masked = sealer.map(|it| [mask_in_service_name(sent), Some(pseudonym(sent, it))]);
     std::iter::once(sent.to_owned()).chain(masked.into_iter().flatten().flatten())
 }
 

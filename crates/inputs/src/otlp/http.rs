@@ -10,6 +10,7 @@ use prost::Message;
 use schemars::JsonSchema;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
+use stratum_catalog::Level;
 use stratum_http::{Node, access::Principal, failure::Failure, openapi::Operation};
 use stratum_model::Signal;
 
@@ -19,6 +20,8 @@ use crate::export::{self, ACK, Packing};
 const PROTOBUF: &str = "application/x-protobuf";
 /// In a reply in protobuf: how many seconds old a record may be.
 const AGE_MAX: &str = "stratum-age-max";
+/// In such a reply too, if every node takes the text of a line that has no name.
+const TAKES_TEXTS: &str = "stratum-takes-texts";
 pub const LINES_PATH: &str = "/v1/lines";
 
 /// What a reply in protobuf has on [`LINES_PATH`], beside OTLP's fields.
@@ -117,7 +120,9 @@ pub async fn handle(
             body.extend(LinesReply { known_records }.encode_to_vec());
             let age_max = node.ingester().ok().and_then(|it| it.age_max());
             let age_max = age_max.map(|it| [(AGE_MAX, it.as_secs())]);
-            (ACK, [(CONTENT_TYPE, PROTOBUF)], age_max, body).into_response()
+            let takes_texts = (node.catalog()).is_ok_and(|it| it.level() >= Level::TEXTS_OF_PIPES);
+            let takes_texts = takes_texts.then_some([(TAKES_TEXTS, "true")]);
+            (ACK, [(CONTENT_TYPE, PROTOBUF)], age_max, takes_texts, body).into_response()
         }
         (Ok(stored), Encoding::Json) => (ACK, Json(json_response(signal, stored))).into_response(),
         (Err(failure), _) => refuse(failure, &head.headers),

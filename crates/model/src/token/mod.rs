@@ -13,7 +13,9 @@ mod needle;
 mod normal_form;
 
 pub use needle::{Needle, NoToken};
-pub use normal_form::{VERSION, normalize, readable, second_reading, uncoloured};
+pub use normal_form::{
+    VERSION, after_colour_code, normalize, readable, second_reading, uncoloured,
+};
 
 /// Whether a byte of [normalized](normalize) text belongs to a token.
 #[inline]

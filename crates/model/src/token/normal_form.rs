@@ -146,7 +146,7 @@ pub fn readable(normal: &[u8]) -> String {
 }
 
 /// What follows `ESC [ 1;31 m`, or another such command to a terminal, if `text` starts with one.
-fn after_colour_code(text: &str) -> Option<&str> {
+pub fn after_colour_code(text: &str) -> Option<&str> {
     text.strip_prefix("\x1b[")?
         .trim_start_matches(|it: char| it.is_ascii_digit() || it == ';' || it == ':')
         .strip_prefix(|it: char| it.is_ascii_alphabetic())

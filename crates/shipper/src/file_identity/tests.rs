@@ -167,7 +167,7 @@ impl Disk {
             let mut uids = Uids::new(&file.known.label, &self.owner());
             for piece in file.source.pieces().unwrap().map(Result::unwrap) {
                 let mut log = LogRecord::default();
-                uids.next(&piece).attach(&mut log, None);
+                uids.next(&piece).attach(&mut log, None, None);
                 let line = String::from_utf8(piece).unwrap();
                 self.stored.insert(log.attributes[0].encode_to_vec(), line);
             }

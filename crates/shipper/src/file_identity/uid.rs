@@ -190,7 +190,8 @@ fn begins_prefix(line: u64) -> bool {
 
 impl Uid {
     /// To be called last, on the finished `log`. If that continues the one before it, it has a `separator` of line feeds.
-    pub fn attach(self, log: &mut LogRecord, separator: Option<String>) {
+    /// If its body is only a message, it has the `text` of its line.
+    pub fn attach(self, log: &mut LogRecord, separator: Option<String>, text: Option<String>) {
         let attribute = |key: &str, value| KeyValue {
             key: key.into(),
             value: Some(AnyValue { value }),
@@ -202,13 +203,24 @@ impl Uid {
         if !log.attributes.iter().any(|it| it.key == UID_KEY) {
             log.attributes.push(attribute(UID_KEY, name.take()));
         }
-        let values = [name]
-            .into_iter()
-            .chain(separator.map(|it| Some(Value::StringValue(it))));
-        let values = values.map(|value| AnyValue { value }).collect();
+        let [separator, text] = [separator, text].map(|it| it.map(Value::StringValue));
+        let mut values = Vec::from([name, separator, text].map(|value| AnyValue { value }));
+        while values[1..].last().is_some_and(|it| it.value.is_none()) {
+            values.pop();
+        }
         let line = Value::ArrayValue(ArrayValue { values });
         log.attributes.push(attribute(LINE_KEY, Some(line)));
     }
+}
+
+/// In place of [`Uid::attach`], for a `log` that has no uid, and whose body is only the message of this `text`.
+pub fn attach_text(log: &mut LogRecord, text: String) {
+    let value = Some(Value::BytesValue(text.into()));
+    log.attributes.push(KeyValue {
+        key: LINE_KEY.into(),
+        value: Some(AnyValue { value }),
+        ..KeyValue::default()
+    });
 }
 
 /// Whether a log that has been given its [`Uid`] continues the one before it.
@@ -217,7 +229,7 @@ pub fn is_further_line(log: &LogRecord) -> bool {
         .attributes
         .last()
         .and_then(|it| it.value.as_ref()?.value.as_ref());
-    matches!(line, Some(Value::ArrayValue(it)) if it.values.len() > 1)
+    matches!(line, Some(Value::ArrayValue(it)) if it.values.get(1).is_some_and(|it| it.value.is_some()))
 }
 
 /// What tells a log that has been given its [`Uid`] from any other line's.
@@ -226,8 +238,15 @@ pub fn identity_of(log: &LogRecord) -> Option<Vec<u8>> {
         .attributes
         .iter()
         .filter(|it| [UID_KEY, LINE_KEY].contains(&&*it.key));
-    marks
-        .map(prost::Message::encode_to_vec)
+    let without_text = |mut mark: KeyValue| {
+        let value = mark.value.as_mut().and_then(|it| it.value.as_mut());
+        if let (Some(Value::ArrayValue(list)), LINE_KEY) = (value, &*mark.key) {
+            list.values.truncate(1 + usize::from(is_further_line(log)));
+        }
+        prost::Message::encode_to_vec(&mark)
+    };
+    (marks.cloned())
+        .map(without_text)
         .reduce(|all, it| [all, it].concat())
 }
 

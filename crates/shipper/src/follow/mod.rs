@@ -115,8 +115,8 @@ pub async fn run(patterns: &[PathBuf], setup: Setup) -> Result<()> {
     tokio::pin!(probe);
     loop {
         tokio::select! {
-            age_max = &mut probe, if shared.age_max.get().is_none() => {
-                shared.age_max.set(age_max?).ok();
+            takes = &mut probe, if shared.age_max.get().is_none() => {
+                shared.age_max.set(takes?.age_max).ok();
             }
             _ = interrupt.recv() => drop(shared.stopped_at.set(Instant::now())),
             _ = terminate.recv() => drop(shared.stopped_at.set(Instant::now())),

@@ -1,5 +1,7 @@
 //! What a tenant masks reaches no byte of the bucket, of a node's files, of its log or of a reply, and costs no record.
 
+mod notations;
+
 use std::collections::BTreeSet;
 
 use opentelemetry_proto::tonic::logs::v1::LogRecord;
@@ -231,7 +233,7 @@ async fn neither_does_a_later_line_or_a_log_s_id() {
     std::fs::write(&file, &lines).unwrap();
     let bodies = [
         format!("span_id={CARD}"),
-        format!("dd.trace_id={CARD}"),
+        format!("x-b3-traceid={CARD}"),
         format!("\"holder\":\n\"{WORD}\""),
     ];
     let logs = logs_of(
@@ -476,4 +478,26 @@ async fn a_setting_is_checked_and_the_command_adds_to_it() {
         );
         assert_eq!(call(bed.client(0).get("/api/v1/masking")).await.1, expected);
     }
+}
+
+#[tokio::test]
+async fn the_term_for_cards_passes_over_the_ids_of_links() {
+    let bed = Bed::single().await;
+    let (trace, time) = ("ab".repeat(16), certain_time().to_string());
+    let span = |id: &str, link: Value| json!({ "traceId": trace, "spanId": id.repeat(8), "name": id, "startTimeUnixNano": time, "links": [link] });
+    let spans = [
+        span("aa", json!({ "traceId": trace, "spanId": CARD })),
+        span(
+            "bb",
+            json!({ "traceId": trace, "spanId": CARD, "traceState": CARD }),
+        ),
+    ];
+    let request = json!({ "resourceSpans": [{ "scopeSpans": [{ "spans": spans }] }] });
+    assert_eq!(
+        post(&bed, 0, "/v1/traces", request.to_string()).await.0,
+        200
+    );
+    let search = json!({ "query": "stratum.has:card | stats count() by name", "signal": "spans" });
+    let (_, found) = call(bed.client(0).post("/api/v1/search/table").json(&search)).await;
+    assert_eq!(found["rows"], json!([["bb", 1]]));
 }
