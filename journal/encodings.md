@@ -56,7 +56,7 @@ As of format 7.
 | `data/` | Parquet, with a footer of ours. A merged file names its inputs, and some of the files that those came from. Each name here and under `ids/` contains a version of the catalog, and 24 bits of the id of the leader that wrote that version | the first byte of the footer |
 | `damaged/` | a recovery's copies of the damaged data files that it left out, under their own paths | none |
 | `unlisted/` | a marker for each data file that the catalog does not list and that can no longer be committed, under that file's name. It is written before each round of deletions, and by a recovery, and goes after its file. While there are markers, `unlisted/live` lists the data files that were live at some version, with a checksum. An ingester writes a marker that ends in `.abandoned` when it has refused those of the file's requests that have no id | the store's |
-| `tombstones/` | one object for each purge: for each service, its records' times, the hashes of their contents and what their ids are made from. Also the ids of those that may state no time. A recovery applies all that may have been committed | the first byte of the footer |
+| `tombstones/` | one object for each purge: for each service, its records' times, the hashes of their contents and what their ids are made from. Also the ids of those that may state no time, and for each block of which any has one, 16 bytes for each record that mark its lines as they were sent. A recovery applies all that may have been committed | the first byte of the footer |
 | `saved/` | the last ten revisions, and the last ten that differ, of each saved search, dashboard and alert rule, as JSON | the store's |
 | `alerts/` | the states of alert rules, as JSON. At level 2 a tenant has up to sixteen objects, by the hash of a rule's name, and a `backlog-*` for each hundred finished alerts that wait for a receiver beyond what memory holds. At level 1 it has one for each search, and query nodes move those after the upgrade | the store's |
 | `log-keys/` | the keys with which `catalog/` encrypts the small data files that it holds. A purge deletes them, since SlateDB cannot be made to forget a value | the store's |

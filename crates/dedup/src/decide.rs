@@ -17,6 +17,7 @@
 //!
 //! `tests::model` holds this and six more. Add no clause without a history that fails there.
 
+mod joined_lines;
 mod runs;
 mod view;
 
@@ -26,10 +27,14 @@ use ahash::{AHashMap, AHashSet};
 use itertools::Itertools;
 use stratum_model::Rejection;
 
-use self::view::StoredCopy;
 pub(crate) use self::view::View;
+use self::{
+    joined_lines::{JoinedLines, Stored},
+    view::StoredCopy,
+};
 use crate::{
     Findings, IdKind, Identity, Part, Receipt, Search, Shape, StoredAs,
+    evidence::MILLISECOND,
     findings::{Depth, Found},
 };
 
@@ -52,6 +57,8 @@ pub(crate) struct Decision {
     pub search: Search,
     /// How many rows the reply counts as equal to stored ones.
     pub equal_rows: u32,
+    /// The kept rows of which some lines are stored already, with whether each line is.
+    pub partly_stored: Vec<(u32, Vec<bool>)>,
 }
 
 /// Adds the request's ids, and the rows that it keeps, to the `view`. The `findings` must have the answers to
@@ -69,6 +76,8 @@ pub(crate) fn decide(request: &Identity, findings: &Findings, view: &mut View) -
         search: Search::default(),
         spent_rows: AHashMap::new(),
         spent_times: AHashSet::new(),
+        joined_lines: JoinedLines::new(),
+        partly_stored: Vec::new(),
     };
     pass.groups();
     let told_before = whole.map_or(0, |it| it.notes.equal_rows);
@@ -82,8 +91,11 @@ pub(crate) fn decide(request: &Identity, findings: &Findings, view: &mut View) -
     let (fates, search) = (pass.fates, pass.search.sorted());
     let count = |fate| fates.iter().filter(|it| **it == fate).count() as u32;
     let equal_rows = told_before.clamp(count(Fate::Equal), count(Fate::Equal) + count(Fate::Retry));
-    view.add_request(request, equal_rows);
+    pass.view.add_request(request, equal_rows);
+    let mut partly_stored = pass.partly_stored;
+    partly_stored.retain(|it| fates[it.0 as usize] == Fate::Kept);
     Decision {
+        partly_stored,
         fates,
         search,
         equal_rows,
@@ -135,6 +147,8 @@ struct Pass<'a, 'v> {
     spent_rows: AHashMap<(u64, usize), u32>,
     /// The same by hash and stored time, for logs that were stamped on arrival.
     spent_times: AHashSet<(u64, i64, usize)>,
+    joined_lines: JoinedLines,
+    partly_stored: Vec<(u32, Vec<bool>)>,
 }
 
 /// What the ids that lie over one row say of it. Most rows of a large request have no receipt, and take no room for one.
@@ -178,6 +192,7 @@ impl<'a> Pass<'a, '_> {
                 entry.cover = receipt.covers(row).then(|| Box::new((receipt, fate)));
             }
         }
+        self.joined_lines = self.joined_lines(&entries);
         let blocks = Vec::from_iter(request.block_ranges());
         for group in blocks.chunk_by(|_, _| request.has_idempotency_key) {
             let mut seen_blocks = AHashSet::new();
@@ -248,6 +263,12 @@ impl<'a> Pass<'a, '_> {
         let names = entry.parts.iter().filter(|it| it.shape == Shape::Named);
         let stored = names.clone().filter_map(|it| self.view.get(it.kind, it.id));
         let mut receipts = Vec::from_iter(stored.map(|it| it.1));
+        let mut stored_lines = None;
+        match self.joined_lines.remove(&at) {
+            Some(Stored::Within(receipt)) => receipts.push(Some(receipt)),
+            Some(Stored::InPart(lines)) => stored_lines = Some(lines),
+            None => {}
+        }
         let has_receipt = names.clone().any(|it| it.kind.has_receipts());
         if let Some((shared, _)) = entry.cover().filter(|_| receipts.is_empty())
             && !(has_receipt && self.view.would_have_name(request, at, self.is_shared[at]))
@@ -282,9 +303,18 @@ impl<'a> Pass<'a, '_> {
         let found = self.findings.of(at);
         // A row that a parser has made may show a uid, but is not named by it.
         let shows_name = found.is_name && (row.is_findable || !request.requires_certainty);
-        let is_of_lost_request = request.has_idempotency_key && self.view.may_lack_any_id(row);
+        // Not all rows of earlier releases can give their names back.
+        let is_older_line = request.sent_lines.may_meet_unhashed_rows
+            && (found.is_name || row.time % MILLISECOND != 0)
+            && !request.sent_lines.of_row(at as u32).is_empty();
+        let is_of_lost_request =
+            (request.has_idempotency_key || is_older_line) && self.view.may_lack_any_id(row);
         let has_row = (shows_name || is_of_lost_request) && self.spend(at, found, 0, true);
         match copy {
+            Some(StoredCopy::Live) if let Some(lines) = stored_lines => {
+                self.partly_stored.push((at as u32, lines));
+                Fate::Kept
+            }
             Some(StoredCopy::Live) => Fate::Retry,
             _ if has_row => {
                 entry.copy = None;

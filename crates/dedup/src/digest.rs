@@ -31,6 +31,9 @@ pub(crate) enum Tag {
     Mark = 17,
     Tie = 18,
     Line = 20,
+    Sent = 21,
+    Moved = 22,
+    RowlessPair = 23,
     Key = 30,
     Loss = 31,
 }

@@ -9,13 +9,17 @@
 //! Invariant: records with equal ids have equal fingerprints, whatever a parser has added to their rows.
 //! Both are made by `digest`. `stratum-ingest`'s `equal_ids_give_equal_rows` holds that through files.
 
+mod as_sent;
 mod gaps;
 
 use ahash::{AHashMap, AHashSet};
 use itertools::Itertools;
 use stratum_model::{Delivery, Log, Origin, Signal, Span, Tenant};
 
-pub use self::gaps::{BlockTimes, Gap};
+pub use self::{
+    as_sent::FirstLine,
+    gaps::{BlockTimes, Gap},
+};
 use crate::{
     Depth, Findings, Identity, Probe, Sealer, Unsealed,
     digest::{Hasher, Tag},
@@ -154,6 +158,8 @@ pub struct Sought {
     content: Option<u64>,
     /// Of a sealed request: the same as a try from before that would have stored it, and as one that masked it would.
     other_forms: Vec<Self>,
+    /// Whether its copies count only if one came in its own block.
+    needs_same_block: bool,
 }
 
 impl Sought {
@@ -183,6 +189,7 @@ impl Sought {
             bare,
             content,
             other_forms: Vec::new(),
+            needs_same_block: false,
         }
     }
 
@@ -299,9 +306,19 @@ impl EqualRows {
                 ..Found::default()
             };
         }
-        for sought in sought {
-            let found = &mut findings.rows[sought.row as usize];
-            *found = self.found_of(request, sought, found.depth);
+        for forms in sought.chunk_by(|a, b| a.row == b.row) {
+            let found = &mut findings.rows[forms[0].row as usize];
+            *found = self.found_of(request, &forms[0], found.depth);
+            for form in &forms[1..] {
+                let other = self.found_of(request, form, found.depth);
+                if other.copies > found.copies && (other.is_of_same_block || !form.needs_same_block)
+                {
+                    *found = Found {
+                        is_purged: found.is_purged,
+                        ..other
+                    };
+                }
+            }
         }
     }
 

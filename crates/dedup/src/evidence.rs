@@ -34,7 +34,7 @@ const TIMES_NEEDED: usize = 16;
 const TIMES_NEEDED_OF_ONE_INSTANCE: usize = 2;
 const NANOSECOND_TIMES_NEEDED: usize = 3;
 const MICROSECOND: Nanos = 1000;
-const MILLISECOND: Nanos = 1_000_000;
+pub(crate) const MILLISECOND: Nanos = 1_000_000;
 /// Kernels tick 60 to 1,000 times a second.
 const TICKS: RangeInclusive<Nanos> = 900 * MICROSECOND..=17 * MILLISECOND;
 /// By how much a tick differs from the next. A timer's wake-ups differ by microseconds.

@@ -356,7 +356,10 @@ impl FileIds {
 }
 
 fn is_further(part: &Part) -> bool {
-    matches!(part.shape, Shape::Tie { .. } | Shape::RejectedPair { .. })
+    matches!(
+        part.shape,
+        Shape::Tie { .. } | Shape::RejectedPair { .. } | Shape::RowlessPair { .. }
+    )
 }
 
 fn parts_with_rows(request: &Identity) -> impl Iterator<Item = &Part> {

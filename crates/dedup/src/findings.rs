@@ -3,7 +3,7 @@
 //! A decision that lacks a finding returns a [`Search`] in place of an outcome. So a row that nobody has looked for is
 //! never taken to be missing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stratum_model::{Expiry, Nanos, Version};
 
@@ -107,6 +107,8 @@ pub struct Findings {
     /// By row. It ends with the last that has been sought.
     pub(crate) rows: Vec<Found>,
     pub(crate) tombstone_times: BTreeMap<(u32, Nanos), bool>,
+    /// The rows that may have been purged as another release read them.
+    purged_as_sent: BTreeSet<u32>,
     /// Whether its gaps have been read, or given up as too many.
     pub(crate) has_gaps: bool,
     /// That of the other rows.
@@ -124,10 +126,12 @@ impl Findings {
 
     pub(crate) fn of(&self, row: usize) -> Found {
         let depth = self.least_depth;
-        (self.rows.get(row).copied()).unwrap_or(Found {
+        let mut found = (self.rows.get(row).copied()).unwrap_or(Found {
             depth,
             ..Found::default()
-        })
+        });
+        found.is_purged |= self.purged_as_sent.contains(&(row as u32));
+        found
     }
 
     pub(crate) fn has_tombstone_at(&self, row: usize, time: Nanos) -> Option<bool> {
@@ -135,7 +139,12 @@ impl Findings {
     }
 
     pub(crate) fn has_any_equal(&self) -> bool {
-        self.rows.iter().any(|it| it.copies > 0 || it.is_purged)
+        self.rows.iter().any(|it| it.copies > 0 || it.is_purged) || !self.purged_as_sent.is_empty()
+    }
+
+    /// For `rows` whose lines a tombstone has, or may have, whatever was made of them.
+    pub fn note_purged_as_sent(&mut self, rows: &[u32]) {
+        self.purged_as_sent.extend(rows);
     }
 
     /// The answer to a probe of the depth [`Depth::AnyTombstone`].
@@ -213,7 +222,23 @@ impl Identity {
                 search.add(at, row.time, depth);
             }
         }
-        search
+        // A line that is joined to another may have been purged as a log of its own, at its own time.
+        let count = search.probes.len();
+        for line in self.sent_lines.lines.iter().filter(|it| it.is_accepted) {
+            let at = line.row as usize;
+            if let Some(time) = line
+                .time
+                .filter(|it| *it != self.rows[at].time && *it < horizon.purged_before)
+                && findings.has_tombstone_at(at, time).is_none()
+            {
+                search.add(at, time, Depth::AnyTombstone);
+            }
+        }
+        if search.probes.len() > count {
+            search.sorted()
+        } else {
+            search
+        }
     }
 
     /// Whether any of its rows has passed the retention and the grace since it was accepted. Stored rows

@@ -32,6 +32,7 @@ mod ledger;
 mod matches;
 mod receipt;
 mod record_ids;
+mod record_name;
 mod seal;
 mod selection;
 mod set;
@@ -39,7 +40,7 @@ mod shard;
 mod stored_as;
 mod stored_rows;
 
-pub use equal_rows::{BlockTimes, EqualRows, Fingerprint, Fingerprinter, Gap, Sought};
+pub use equal_rows::{BlockTimes, EqualRows, Fingerprint, Fingerprinter, FirstLine, Gap, Sought};
 pub use evidence::are_certain;
 pub use file_ids::{FileIds, HeldRows, LatestStamps, UploadedRow};
 pub use findings::{Depth, Findings, Probe, Search};
@@ -56,10 +57,12 @@ pub use receipt::{Notes, Receipt};
 pub use record_ids::{
     Identity, IdentityBuilder, Join, Part, Shape, Side, TooManyIds,
     line::{line_name, named_line, strip_line, take_text_of_line},
+    sent_lines::{HashedLine, SentLine, SentLines, SentMark, SentMarks},
     tombstone_delivery,
 };
+pub use record_name::RecordName;
 pub use seal::{Sealer, Unsealed};
-pub use selection::{RejectedRows, Selection};
+pub use selection::{PartlyStoredLog, RejectedRows, Selection};
 pub use set::{IdSet, Ids, Item};
 pub use shard::Shard;
 pub use stored_as::{RowClass, StoredAs};

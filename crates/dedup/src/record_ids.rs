@@ -13,6 +13,7 @@
 //!    certain (`evidence`), since replicas log the same lines in different orders.
 //! 6. Pairs are those of the block as it was sent, so a log also has one with a neighbour that is rejected. Of two
 //!    neighbours whose times are far apart, each has an id for its *half* of the pair, which expires with it alone.
+//!    A log with a coarse time also gives ids to the pairs among the rejected logs beside it (`rowless`).
 //! 7. A log with neither a name nor a time has *ties* to the nearest records that have either (`ties`).
 //! 8. In a try that rejects or stamps any, each record without a name has an id for its *place* (`places`).
 //!
@@ -24,7 +25,7 @@
 //!
 //! Every id covers the tenant, the signal and the key. None covers which records were rejected.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use stratum_model::{Attributes, Expiry, Nanos, Value, attribute};
 
@@ -42,6 +43,7 @@ use crate::{
     evidence::{Row, is_certain},
 };
 
+mod altered;
 mod block;
 mod builder;
 mod deliveries;
@@ -51,6 +53,8 @@ mod keyed;
 mod neighbours;
 mod pairs;
 mod places;
+pub(crate) mod rowless;
+pub(crate) mod sent_lines;
 mod ties;
 
 pub(crate) const UID_KEY: &str = "log.record.uid";
@@ -102,12 +106,17 @@ pub struct Identity {
     pub(crate) repeats: Vec<(u64, u32)>,
     /// The rejected neighbours of its logs that have pairs, in order.
     rejected_neighbours: Vec<(u32, Side, Neighbour)>,
+    /// The rejected logs beside those with coarse times, in the order of those, and then outwards.
+    rejected_runs: Vec<(u32, Side, Neighbour)>,
     /// Whether this try or an earlier one has holes, so that every row has an id of its own.
     pub(crate) has_holes: bool,
     /// Of each row. Empty unless any has an id that covers no time.
     pub(crate) classes: Vec<RowClass>,
     /// In order.
     pub(crate) joins: Vec<Join>,
+    pub(crate) sent_lines: Arc<sent_lines::SentLines>,
+    /// The rows whose names do not follow from any uid that they show, in order.
+    pub(crate) named_apart: Vec<u32>,
     /// `None` unless it is sealed (`seal`).
     pub(crate) unsealed: Option<Unsealed>,
     /// If it is: what the id of each part was.
@@ -138,6 +147,11 @@ pub enum Shape {
     /// The pair of a log with a neighbour that is rejected. It has the id that it would have with two rows.
     RejectedPair {
         side: Side,
+        /// Otherwise it is only asked about.
+        is_written: bool,
+    },
+    /// Two neighbours near this row, which a try has both rejected.
+    RowlessPair {
         /// Otherwise it is only asked about.
         is_written: bool,
     },
@@ -189,6 +203,7 @@ impl Part {
         !matches!(
             self.shape,
             Shape::Mark
+                | Shape::RowlessPair { is_written: false }
                 | Shape::RejectedPair {
                     is_written: false,
                     ..
@@ -390,9 +405,12 @@ impl Identity {
             + capacity_bytes(&self.twins)
             + capacity_bytes(&self.repeats)
             + capacity_bytes(&self.rejected_neighbours)
+            + capacity_bytes(&self.rejected_runs)
             + capacity_bytes(&self.services)
             + capacity_bytes(&self.classes)
             + capacity_bytes(&self.joins)
+            + self.sent_lines.memory_bytes()
+            + capacity_bytes(&self.named_apart)
             + capacity_bytes(&self.unsealed_ids)
     }
 }

@@ -17,7 +17,7 @@ use std::fmt;
 use siphasher::sip128::SipHasher24;
 use stratum_model::{Delivery, Tenant};
 
-use crate::{Fingerprint, Id, IdKind, Identity, Ids, Known, Receipt};
+use crate::{Fingerprint, Id, IdKind, Identity, Ids, Known, Part, Receipt};
 
 /// Seals one tenant's hashes. SipHash is a pseudorandom function, and takes a quarter of BLAKE3's time for so few bytes.
 #[derive(Clone, Copy)]
@@ -152,6 +152,20 @@ impl Identity {
             self.unsealed_ids.extend(added);
         }
         add_parts(self);
+    }
+
+    /// Adds a `part` whose id is made from the hashes of records.
+    pub(crate) fn add_unsealed_part(&mut self, part: Part) {
+        self.unsealed_ids.extend(self.unsealed.map(|_| part.id));
+        self.parts.push(Part {
+            id: self.stored_id(part.id),
+            ..part
+        });
+    }
+
+    /// As it stores such an `id`.
+    pub(crate) fn stored_id(&self, id: Id) -> Id {
+        self.unsealed.map_or(id, |it| it.sealer.id(id))
     }
 
     /// As its rows keep 32 `bits` of the hash of a block or a neighbour.

@@ -2,11 +2,10 @@
 //!
 //! A record that states its time is found by its row (`equal_rows`). Any other has another time at each try, so
 //! only its id can find it. The row of such a record has a value in the column `_name`: those of its ids that
-//! do not follow from its other columns, each as 32 characters of Base64. For a log with a uid that came without
+//! do not follow from its other columns (`record_name`). For a log that its uid names, and that came without
 //! a key, that is none. A row of several lines has the ids of them all.
 
 use ahash::AHashMap;
-use base64::{Engine, prelude::BASE64_STANDARD_NO_PAD as BASE64};
 use itertools::Itertools;
 use stratum_model::{Log, Nanos, Origin, Signal, Span, Tenant, Value};
 
@@ -14,18 +13,17 @@ use crate::{
     Cutoff, Id, IdKind, Identity, IdentityBuilder, Ids, Item, Receipt, RowClass, Shape, StoredAs,
     digest::{Hasher, Tag},
     record_ids::{line, value_of},
+    record_name::{NameItem, RecordName},
 };
 
 /// Far fewer than a request may have ids.
 const RECORDS_PER_SET: usize = 50_000;
 
-/// Its time and its hash. As a multiple of three, it lets each id be encoded by itself.
-const ID_BYTES: usize = 24;
-
 impl Identity {
     /// Whether any row is to have a `_name`. It needs the same feature level as links.
     pub fn has_record_names(&self) -> bool {
-        self.has_links && self.ids_for_names().next().is_some()
+        self.has_links
+            && (self.ids_for_names().next().is_some() || self.sent_lines.are_any_stored())
     }
 
     fn ids_for_names(&self) -> impl Iterator<Item = (u32, Id)> {
@@ -42,17 +40,18 @@ impl Identity {
         (0..).zip(shows_uid).map(move |(row, shows_uid)| {
             let follows = shows_uid
                 && self.rows[row as usize].names_itself
+                && self.named_apart.binary_search(&row).is_err()
                 && !self.has_idempotency_key
                 && !self.is_joined(row);
             let mut name = None;
-            while let Some((_, Id { time, hash })) = ids.next_if(|it| it.0 == row) {
-                let name = name.get_or_insert_with(String::new);
+            while let Some((_, id)) = ids.next_if(|it| it.0 == row) {
+                let name = name.get_or_insert_default();
                 if !follows {
-                    BASE64.encode_string(
-                        [&time.to_be_bytes()[..], &hash.to_be_bytes()].concat(),
-                        name,
-                    );
+                    NameItem::Id(id).write(name);
                 }
+            }
+            for hash in self.sent_lines.stored_hashes(row) {
+                NameItem::Sent(hash).write(name.get_or_insert_default());
             }
             name
         })
@@ -152,17 +151,10 @@ impl StoredRowIds {
     pub fn add_name(&mut self, name: &str, time: Nanos, class: RowClass) {
         let mut receipt = Receipt::default().stored_as(StoredAs { time, class });
         (receipt.oldest_row, receipt.newest_row) = (time, time);
-        for id in BASE64
-            .decode(name)
-            .unwrap_or_default()
-            .as_chunks::<ID_BYTES>()
-            .0
-        {
-            let id = Id {
-                time: i64::from_be_bytes(*id.first_chunk().expect("it is longer")),
-                hash: u128::from_be_bytes(*id.last_chunk().expect("it is longer")),
-            };
-            self.named.push((id, Some(receipt)));
+        for item in RecordName(name).items() {
+            if let NameItem::Id(id) = item {
+                self.named.push((id, Some(receipt)));
+            }
         }
         if self.named.len() >= RECORDS_PER_SET {
             self.end_named_set();

@@ -5,6 +5,8 @@
 //! delivery, and stands in for it when a retry is compared with stored rows. A retry that states no time
 //! cannot be compared so. For it the object keeps the rows' ids, which a recovery gives back.
 //!
+//! If a parser made the row, a *mark* of what was sent for it finds its retry however that is parsed.
+//!
 //! They lie in blocks of one service and day, in the order of their times. A footer lists the blocks,
 //! and a trailer locates the footer, so that a recovery can read the object without its entry.
 
@@ -44,6 +46,8 @@ pub struct Tombstone {
 
 impl Tombstone {
     pub const IDENTITY_BYTES: usize = 21;
+    /// Of an encoded `stratum_dedup::SentMark`. All zeros stand for none.
+    pub const MARK_BYTES: usize = 16;
 
     /// A hash of all that the row's sender stated. It is stored, so it must never change.
     pub fn content_of(row: Row) -> u64 {
@@ -59,29 +63,36 @@ impl Tombstone {
 /// Gives a stored row's [`Tombstone::identity`]. Only the write path knows how.
 pub type Identify = fn(&Tenant, Signal, Row) -> [u8; Tombstone::IDENTITY_BYTES];
 
+type Marked = (Tombstone, [u8; Tombstone::MARK_BYTES]);
+
 /// Gathers the tombstones of a purge.
 #[derive(Default)]
 pub struct TombstoneWriter {
-    by_service: BTreeMap<Arc<str>, Vec<Tombstone>>,
+    by_service: BTreeMap<Arc<str>, Vec<Marked>>,
     ids: Vec<Vec<u8>>,
 }
 
 impl TombstoneWriter {
     /// At its peak: in a vector that has just doubled, and twice encoded with its ids.
     pub const MEMORY_PER_ROW: usize =
-        2 * size_of::<Tombstone>() + 2 * (STORED_BYTES + ID_BYTES_PER_ROW);
+        2 * size_of::<Marked>() + 2 * (STORED_BYTES + Tombstone::MARK_BYTES + ID_BYTES_PER_ROW);
 
-    pub fn add(&mut self, row: Row, identity: [u8; Tombstone::IDENTITY_BYTES]) {
+    pub fn add(
+        &mut self,
+        row: Row,
+        identity: [u8; Tombstone::IDENTITY_BYTES],
+        mark: [u8; Tombstone::MARK_BYTES],
+    ) {
         let tombstone = Tombstone {
             time: row.time(),
             content: Tombstone::content_of(row),
             identity,
         };
         match self.by_service.get_mut(row.service()) {
-            Some(of_service) => of_service.push(tombstone),
+            Some(of_service) => of_service.push((tombstone, mark)),
             None => drop(
                 self.by_service
-                    .insert(row.service().into(), vec![tombstone]),
+                    .insert(row.service().into(), vec![(tombstone, mark)]),
             ),
         }
     }
@@ -97,18 +108,21 @@ impl TombstoneWriter {
         let (mut object, mut blocks) = (Blocks::default(), Vec::new());
         for (service, mut tombstones) in self.by_service {
             tombstones.sort_unstable();
-            let days = tombstones.chunk_by(|a, b| a.time.div_euclid(DAY) == b.time.div_euclid(DAY));
+            let days =
+                tombstones.chunk_by(|a, b| a.0.time.div_euclid(DAY) == b.0.time.div_euclid(DAY));
             for block in days.flat_map(|it| it.chunks(BLOCK_ROWS_MAX)) {
                 let mut bytes = Vec::with_capacity(block.len() * STORED_BYTES);
-                for tombstone in block {
+                for (tombstone, _) in block {
                     bytes.put_i64_le(tombstone.time);
                     bytes.put_u64_le(tombstone.content);
                     bytes.put_slice(&tombstone.identity);
                 }
+                let marks = Vec::from_iter(block.iter().flat_map(|it| it.1));
                 blocks.push(TombstoneBlock {
                     service: service.clone(),
-                    times: TimeRanges::of_times(block.iter().map(|it| it.time)),
+                    times: TimeRanges::of_times(block.iter().map(|it| it.0.time)),
                     extent: object.push(&bytes),
+                    marks: marks.iter().any(|it| *it != 0).then(|| object.push(&marks)),
                 });
             }
         }
@@ -146,8 +160,10 @@ pub struct TombstoneBlock {
     pub service: Arc<str>,
     pub times: TimeRanges,
     pub extent: Extent,
+    /// The mark of each in turn, if any has one.
+    pub marks: Option<Extent>,
 }
-message!(TombstoneBlock { 1 service, 2 times, 3 extent });
+message!(TombstoneBlock { 1 service, 2 times, 3 extent, 4 marks });
 
 impl TombstoneFooter {
     /// `bytes` are those at the entry's `footer`.
@@ -166,7 +182,8 @@ impl TombstoneFooter {
         };
         let sealed = verified(object, whole, extent)?;
         let footer: Self = sealed::open_unlisted(object, whole.len() as u64, &sealed)?;
-        for &extent in footer.blocks.iter().map(|it| &it.extent).chain(&footer.ids) {
+        let blocks = footer.blocks.iter().flat_map(TombstoneBlock::extents);
+        for extent in blocks.chain(footer.ids.iter().copied()) {
             verified(object, whole, extent)?;
         }
         let file = EncodedFile {
@@ -216,6 +233,11 @@ impl TombstoneFooter {
 }
 
 impl TombstoneBlock {
+    /// That of its tombstones, and that of any marks.
+    pub fn extents(&self) -> impl Iterator<Item = Extent> + use<> {
+        std::iter::once(self.extent).chain(self.marks)
+    }
+
     /// `bytes` are those of a block's extent, and have been verified.
     pub fn decode(bytes: &[u8]) -> impl Iterator<Item = Tombstone> {
         bytes.as_chunks::<STORED_BYTES>().0.iter().map(|stored| {

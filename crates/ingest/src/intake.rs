@@ -4,10 +4,14 @@
 use std::{cell::OnceCell, sync::Arc};
 
 use stratum_catalog::{Clock, ExpiredOnArrival, TenantRules};
-use stratum_dedup::{Findings, Fingerprinter, Identity, IdentityBuilder, TooManyIds, line_name};
+use stratum_dedup::{
+    Findings, Fingerprinter, Identity, IdentityBuilder, SentLine, StoredRowIds, TooManyIds,
+    line_name,
+};
 use stratum_format::{Additions, Rows, RowsBuilder};
 use stratum_model::{
     Level, Log, MINUTE, Nanos, Origin, Rejection, Rejections, Signal, Span, Tenant, Version,
+    attribute,
 };
 
 use crate::{
@@ -46,6 +50,8 @@ pub struct Intake {
     pub(crate) rules: Arc<TenantRules>,
     /// `None` if nothing is masked.
     pub(crate) mask: Option<Mask>,
+    /// Whether the store's level lets an altered record have the ids of what was sent.
+    pub(crate) has_unaltered_ids: bool,
     is_any_expired_by_rule: bool,
     builder: RowsBuilder,
     builder_has_resource: bool,
@@ -83,6 +89,14 @@ pub enum Sent<'a> {
     Named(String),
     /// What its sender stated. If that has a time, the row's must be in the same millisecond.
     Unnamed(Log<'a>),
+}
+
+/// What was sent for a log whose row a parser has made. It is compared with tombstones by this.
+pub struct SentLines<'a> {
+    /// At least one.
+    pub lines: &'a [SentLine],
+    /// The service that it has if the parser finds none.
+    pub fallback_service: &'a str,
 }
 
 /// A decoded request.
@@ -130,6 +144,7 @@ impl Intake {
             expired: ExpiredOnArrival::default(),
             rules: Arc::default(),
             mask: None,
+            has_unaltered_ids: false,
             is_any_expired_by_rule: false,
             builder: RowsBuilder::new(signal),
             builder_has_resource: false,
@@ -280,9 +295,28 @@ impl Intake {
         log: &mut Log,
         additions: &Additions,
     ) -> Result<(), WriteError> {
+        self.push_altered_log(origin, log, None, additions)
+    }
+
+    /// As [`Self::push_parsed_log`]. If the decoder has moved or cut the `log`, its identity is that of the one `sent`.
+    pub fn push_altered_log(
+        &mut self,
+        origin: &Origin,
+        log: &mut Log,
+        sent: Option<&Log>,
+        additions: &Additions,
+    ) -> Result<(), WriteError> {
         let line = stratum_dedup::take_text_of_line(log);
         let (time, verdict) = self.begin_log(origin, log, additions.level)?;
-        self.identity.add_log(origin, log, time, verdict);
+        match sent.filter(|_| self.has_unaltered_ids) {
+            Some(sent) => (self.identity).add_altered_log(
+                origin,
+                [log, sent],
+                (time, self.clock.now),
+                verdict,
+            ),
+            None => self.identity.add_log(origin, log, time, verdict),
+        }
         let name = (self.identity.sealer()).and_then(|it| Some((line_name(log)?.to_owned(), it)));
         stratum_dedup::strip_line(log);
         if let Some((name, sealer)) = name {
@@ -300,9 +334,11 @@ impl Intake {
 
     /// Stores `row`, under the identity of what was `sent` from that source. The row cannot give that back, so its
     /// ids are kept for as long as it is. If its body is only the message of a `line`, masking judges that too.
+    /// It needs its `lines` unless each try of it has the same name.
     pub fn push_rewritten_log(
         &mut self,
         (source, sent): (&Origin, Sent),
+        lines: Option<SentLines>,
         origin: &Origin,
         mut row: Log,
         line: Option<&str>,
@@ -313,7 +349,14 @@ impl Intake {
             Sent::Unnamed(log) => log,
         };
         self.identity.add_log(source, &sent, time, verdict);
-        self.identity.note_rewritten();
+        let uid = attribute(&row.attributes, StoredRowIds::UID_KEY);
+        let shows_another_uid = uid
+            .zip(line_name(&sent))
+            .is_some_and(|it| *it.0 != it.1.into());
+        self.identity.note_rewritten(shows_another_uid);
+        if let Some(it) = lines {
+            (self.identity).note_sent_lines(it.lines, stated(row.time), it.fallback_service);
+        }
         row.time = time;
         if let Some((sealer, name)) = self.identity.sealer().zip(line_name(&sent)) {
             seal_uid(&mut row, name, sealer);
@@ -369,11 +412,24 @@ impl Intake {
     }
 
     pub fn push_span(&mut self, origin: &Origin, span: &Span) -> Result<(), WriteError> {
+        self.push_altered_span(origin, span, None)
+    }
+
+    /// If the decoder has moved the `span`, it also has the identity of the one `sent`.
+    pub fn push_altered_span(
+        &mut self,
+        origin: &Origin,
+        span: &Span,
+        sent: Option<&Span>,
+    ) -> Result<(), WriteError> {
         self.give_ids_to_ended_block()?;
         let time = stated(span.start).unwrap_or(0);
         let verdict = self.judge_record(origin, time, || None)?;
         self.pace.count(time.saturating_add(span.duration_ns));
         self.identity.add_span(origin, span, time, verdict);
+        if let Some(sent) = sent.filter(|_| self.has_unaltered_ids && verdict.is_ok()) {
+            self.identity.note_moved_span(origin, sent, self.clock.now);
+        }
         self.push(origin, time, verdict, Record::Span(span))
     }
 

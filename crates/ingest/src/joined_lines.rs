@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 
 use bytes::Bytes;
-use stratum_dedup::{FileIds, Join};
+use stratum_dedup::{FileIds, Join, PartlyStoredLog};
 use stratum_format::{Fixed, Row, Rows};
 use stratum_model::Entry;
 
@@ -47,6 +47,35 @@ pub(crate) fn keep(
         (kept.contains(&true)).then(|| part.select(kept).with_texts(texts.flatten()))
     };
     parts.iter().filter_map(select).collect()
+}
+
+/// The `parts` of one request, where each of its partly stored `logs` has only its other lines. One in which masking has
+/// changed the line feeds stays whole, since it is better to store a line twice than never.
+pub(crate) fn without_stored_lines(parts: Vec<Rows>, logs: &[PartlyStoredLog]) -> Vec<Rows> {
+    if logs.is_empty() {
+        return parts;
+    }
+    let mut end = 0;
+    let cut = |part: Rows| {
+        let rows = end..end + part.len();
+        end = rows.end;
+        let own = logs.iter().filter(|it| rows.contains(&(it.row as usize)));
+        let bodies = Vec::from_iter(own.filter_map(|log| {
+            let at = log.row as usize - rows.start;
+            let lines = Vec::from_iter(
+                body_of(part.row(at))
+                    .split('\n')
+                    .filter(|it| !it.is_empty()),
+            );
+            let new = std::iter::zip(&lines, &log.is_stored)
+                .filter(|it| !it.1)
+                .map(|it| it.0);
+            (lines.len() == log.is_stored.len())
+                .then(|| (at, Fixed::Body, itertools::join(new, "\n")))
+        }));
+        part.with_texts(bodies)
+    };
+    parts.into_iter().map(cut).collect()
 }
 
 /// For a flushed file of which some records are `repeats`: what is left of the body of each row that has both such lines

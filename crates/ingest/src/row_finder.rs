@@ -20,11 +20,11 @@
 //!
 //! A row that a retention rule has dropped does not count, though its file may still have it.
 
+mod as_sent;
 mod reader;
 mod wanted;
 
 use std::{
-    collections::BTreeSet,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -44,11 +44,12 @@ use stratum_model::{Entry, Expiry, Kind, Signal, Tenant, Version};
 use stratum_store::{Store, StoreError};
 use tokio::time::{Instant, timeout, timeout_at};
 
-pub(crate) use self::wanted::fingerprint;
 use self::{
+    as_sent::Purged,
     reader::{Hit, Reader},
     wanted::{Key, SoughtRows, Wanted},
 };
+pub(crate) use self::{as_sent::shows_uid, wanted::fingerprint};
 use crate::{WriteError, masking::Unmasked, retry_check::refusal};
 
 /// Outlasts a takeover. Reads that have begun by then go on, and are cached for the next try.
@@ -131,6 +132,8 @@ struct Lookup<'a> {
 struct Found {
     /// For each request, those of its rows that have the service and time of a stored one.
     own: Vec<Vec<Sought>>,
+    /// For each request, the rows whose lines are purged, or may be.
+    purged_as_sent: Vec<Vec<u32>>,
     equal: EqualRows,
     /// Those of the tombstones, in order.
     purged_keys: Vec<Key>,
@@ -283,6 +286,7 @@ impl Lookup<'_> {
             self.check_readable(|| Wanted::of_rows(&sought[at..=at]), unreadable)?;
             let (probes, findings) = (&sought[at].probes, &mut *subject.findings);
             (found.equal).note_in(findings, subject.identity, probes, &found.own[at]);
+            findings.note_purged_as_sent(&found.purged_as_sent[at]);
             for &probe in probes.iter().filter(|it| it.depth == Depth::AnyTombstone) {
                 findings.note_tombstone(probe, false);
             }
@@ -317,21 +321,25 @@ impl Lookup<'_> {
         let (purges, groups): (Vec<_>, Vec<_>) = hits
             .iter()
             .partition(|it| it.file.object.kind == Kind::Tombstones);
-        let mut tombstones = Vec::<(_, u64)>::new();
+        let mut tombstones = Vec::new();
         let reads = (purges.iter()).map(|it| (&it.file, reader.tombstones_of(it).boxed()));
         unreadable.extend(read_all(reads.collect(), |it| tombstones.extend(it)).await);
-        let contents = tombstones.iter().map(|it| it.1).collect();
-        let own = (self.own_fingerprints(sought.clone(), &hits, contents)).await?;
+        let tombstones = Arc::<[Purged]>::from(tombstones);
+        let (own, purged_as_sent) =
+            (self.own_fingerprints(sought.clone(), &hits, tombstones.clone())).await?;
+        let has_lines = sought.iter().any(SoughtRows::has_sent_lines);
         let mut equal = EqualRows::of(own.iter().flatten());
         let reads = (groups.iter()).map(|it| {
             (
                 &it.file,
-                reader.fingerprints(it, &self.answer.floors).boxed(),
+                reader
+                    .fingerprints(it, &self.answer.floors, has_lines)
+                    .boxed(),
             )
         });
         let add = |stored: Arc<Vec<_>>| stored.iter().for_each(|it| equal.add(*it));
         unreadable.extend(read_all(reads.collect(), add).await);
-        (tombstones.into_iter()).for_each(|it| equal.add_purged(it.0, it.1));
+        (tombstones.iter()).for_each(|it| equal.add_purged(it.fingerprint, it.content));
         let purged_keys = purges
             .iter()
             .flat_map(|it| &it.keys)
@@ -341,6 +349,7 @@ impl Lookup<'_> {
         Ok((
             Found {
                 own,
+                purged_as_sent,
                 equal,
                 purged_keys,
             },
@@ -352,18 +361,24 @@ impl Lookup<'_> {
         &self,
         sought: Arc<[SoughtRows]>,
         hits: &[Hit],
-        purged_contents: BTreeSet<u64>,
-    ) -> Result<Vec<Vec<Sought>>, WriteError> {
+        tombstones: Arc<[Purged]>,
+    ) -> Result<(Vec<Vec<Sought>>, Vec<Vec<u32>>), WriteError> {
         if hits.is_empty() {
-            return Ok(vec![Vec::new(); sought.len()]);
+            return Ok((
+                vec![Vec::new(); sought.len()],
+                vec![Vec::new(); sought.len()],
+            ));
         }
         let mut keys = Vec::from_iter(hits.iter().flat_map(|it| &it.keys).copied());
         let (tenant, signal) = (self.answer.tenant.clone(), self.answer.signal);
         let job = move || {
             keys.sort_unstable();
-            let of_request =
-                |it: &SoughtRows| it.fingerprints(&tenant, signal, &keys, &purged_contents);
-            sought.iter().map(of_request).collect()
+            let of_request = |it: &SoughtRows| {
+                let own = it.fingerprints(&tenant, signal, &keys, !tombstones.is_empty());
+                let purged = it.purged_as_sent(&own, &tombstones);
+                (own, purged)
+            };
+            sought.iter().map(of_request).unzip()
         };
         self.finder.reader.cpu.run(&self.answer.tenant, job).await
     }

@@ -1,17 +1,26 @@
 //! Makes the tombstones of rows that are to be purged. `row_finder` takes them for those rows, so a
 //! retry is left out just as if the rows were still stored.
 
-use stratum_dedup::{Fingerprint, Fingerprinter, IdKind, IdSet, Identity, RowClass, StoredRowIds};
-use stratum_format::{AttributeMap, Restored, Row, Rows, Tombstone, TombstoneWriter};
+use stratum_dedup::{
+    Fingerprint, Fingerprinter, IdKind, IdSet, Identity, RecordName, RowClass, SentMark, SentMarks,
+    StoredRowIds,
+};
+use stratum_format::{Restored, Row, Rows, Tombstone, TombstoneWriter};
 use stratum_model::{Signal, Tenant};
 
-use crate::row_finder::fingerprint;
+use crate::row_finder::{fingerprint, shows_uid};
 
 /// Adds one for each of a tenant's stored `rows`.
 pub fn add_tombstones(writer: &mut TombstoneWriter, tenant: &Tenant, rows: &Rows) {
     let mut ids = StoredRowIds::new(tenant, rows.signal());
     for row in rows.iter() {
-        writer.add(row, identify(tenant, rows.signal(), row));
+        let hashes = RecordName(row.record_name().unwrap_or_default()).sent_hashes();
+        let mark = SentMarks::of(hashes).of_all().map(SentMark::to_bytes);
+        writer.add(
+            row,
+            identify(tenant, rows.signal(), row),
+            mark.unwrap_or_default(),
+        );
         add_row_ids(&mut ids, row);
     }
     for mut ids in ids.finish() {
@@ -33,14 +42,8 @@ pub fn identify(tenant: &Tenant, signal: Signal, row: Row) -> [u8; Tombstone::ID
 /// Fills the column `_name` in the `parts` of a request, so that [`add_row_ids`] can give their ids back.
 pub(crate) fn with_names(parts: Vec<Rows>, identity: &Identity) -> Vec<Rows> {
     // A sealed id does not follow from the uid.
-    let shows_uid = |row: Row| {
-        let mut attributes = row.attributes(AttributeMap::Attributes);
-        identity.unsealed().is_none()
-            && attributes.any(|(key, value)| {
-                row.key(AttributeMap::Attributes, key) == StoredRowIds::UID_KEY && !value.is_empty()
-            })
-    };
-    if !identity.has_record_names() {
+    let shows_uid = |row| identity.unsealed().is_none() && shows_uid(row);
+    if !identity.has_record_names() || parts.iter().any(|it| it.signal() == Signal::Spans) {
         return parts;
     }
     let uids = Vec::from_iter(parts.iter().flat_map(Rows::iter).map(shows_uid));

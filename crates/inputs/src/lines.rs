@@ -11,10 +11,12 @@ use http::HeaderMap;
 use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_catalog::Level;
-use stratum_dedup::are_certain;
+use stratum_dedup::{SentLine, are_certain};
 use stratum_http::{Node, access::Principal, failure::Failure, openapi::Operation};
 use stratum_ingest::{Intake, Sent, WriteError};
-use stratum_logparse::{Calendar, Message, Parser, Sequel, Splitter, pieces, text_of_bytes};
+use stratum_logparse::{
+    Calendar, Message, Parser, Record, Sequel, Splitter, pieces, text_of_bytes,
+};
 use stratum_model::{Log, Signal};
 
 use super::{
@@ -167,33 +169,32 @@ fn decode(
     // The node keeps the order of equal times, across requests too.
     parser.spreads_equal_times = false;
     parser.joins_stack_traces = level >= Level::JOINED_LINES;
-    let mut store = |parser: &mut Parser<Place>, sequel| {
+    let mut store = |parser: &mut Parser<Tag>, sequel| {
         for mut record in parser.take(sequel) {
             let content = &mut record.content;
-            content.service = content
-                .service
-                .take()
-                .or_else(|| parameters.service.clone());
             content.host = content.host.take().or_else(|| parameters.host.clone());
-            // Without a name or a time it has no identity, whatever its text.
             let last_line = record.further_lines.last().map_or(record.tag, |it| it.tag);
-            let sent = match (&names, last_line) {
-                (Some(names), (line, None)) => Sent::Named(names.of_line(line)),
-                (Some(names), (line, Some(end))) => Sent::Named(names.of_part(line, end)),
-                (None, _) => Sent::Unnamed(Log::default()),
+            // Without a name or a time it has no identity, whatever its text.
+            let sent = match &names {
+                Some(names) => Sent::Named(last_line.name(names)),
+                None => Sent::Unnamed(Log::default()),
             };
+            let lines = lines_of(&record, names.as_ref());
             // The ack counts the rejections.
-            writer.push(sent, record)?.ok();
+            (writer.push((sent, &lines), record, parameters.service.as_deref())?).ok();
             count += 1;
         }
         Ok::<_, WriteError>(())
     };
     let (mut waiting_bytes, mut outcome) = (0, Ok(()));
-    split(text, level, |text, tag| {
+    let [service, host] = [&parameters.service, &parameters.host]
+        .map(|it| it.as_deref().unwrap_or_default().as_bytes());
+    split(text, level, |text, place| {
         if outcome.is_err() {
             return;
         }
-        parser.push(text, tag);
+        let digest = SentLine::digest_of([service, host, text.trim_ascii_end()]);
+        parser.push(text, Tag { place, digest });
         if parser.bytes() > waiting_bytes + PARSED_BYTES_MAX {
             outcome = store(&mut parser, Sequel::Lines);
             waiting_bytes = parser.bytes();
@@ -211,6 +212,24 @@ fn decode(
     })
 }
 
+/// What was sent for a `record`. Nothing here but the grouping may depend on the parser.
+fn lines_of(record: &Record<Tag>, names: Option<&LineNames>) -> Vec<SentLine> {
+    let names = names.filter(|_| !record.further_lines.is_empty());
+    let line = |tag: Tag, time, may_continue| SentLine {
+        digest: Some(tag.digest),
+        name: names.map(|it| tag.name(it)),
+        time,
+        may_continue,
+        has_own_name: false,
+    };
+    let further = record
+        .further_lines
+        .iter()
+        .map(|it| line(it.tag, it.own_time, true));
+    let first = line(record.tag, None, record.may_continue);
+    std::iter::once(first).chain(further).collect()
+}
+
 /// Only a time that a line states by itself counts. One that the frames of a stack trace borrow would
 /// pass for the sign of a coarse clock.
 fn has_certain_times(text: &[u8], calendar: Calendar, level: Level) -> bool {
@@ -223,6 +242,23 @@ fn has_certain_times(text: &[u8], calendar: Calendar, level: Level) -> bool {
 
 /// The number of a record's line, and where it ends there if that has several.
 type Place = (usize, Option<usize>);
+
+/// What a line carries through the parser.
+#[derive(Clone, Copy)]
+struct Tag {
+    place: Place,
+    /// See [`SentLine::digest`].
+    digest: u128,
+}
+
+impl Tag {
+    fn name(self, names: &LineNames) -> String {
+        match self.place {
+            (line, None) => names.of_line(line),
+            (line, Some(end)) => names.of_part(line, end),
+        }
+    }
+}
 
 fn split(text: &[u8], level: Level, mut take: impl FnMut(&[u8], Place)) {
     let mut splitter = Splitter::default();

@@ -4,17 +4,18 @@
 //! input has no fields until it is parsed, so its row is the parser's, and a [`Writer`] stores it.
 //!
 //! Invariant: either way a record's identity comes from what was sent, and from nothing that the parser
-//! made of it. So a retry is known by a node whose parser reads it otherwise.
+//! made of it. So does its comparison with purged records. A retry is thus known by a node whose parser reads it otherwise.
 
 use std::{borrow::Cow, collections::HashMap, time::Duration};
 
 use chrono::{DateTime, SecondsFormat};
 use http::HeaderMap;
-use stratum_ingest::{Additions, Intake, Sent, Verdict, WriteError, bytes_as_text};
+use stratum_dedup::SentLine;
+use stratum_ingest::{Additions, Intake, Sent, SentLines, Verdict, WriteError, bytes_as_text};
 use stratum_logparse::{
     Calendar, Message, Record, TimeZone, TraceIds, rename_taken_keys, value_of,
 };
-use stratum_model::{Attributes, Log, MINUTE, Nanos, Origin, Value};
+use stratum_model::{Attributes, Log, MINUTE, Nanos, Origin, UNKNOWN_SERVICE, Value};
 
 use super::export::header;
 
@@ -203,9 +204,19 @@ impl<'i> Writer<'i> {
         (self.source.resource, self.names) = (resource, None);
     }
 
-    pub fn push<T>(&mut self, sent: Sent, record: Record<T>) -> Result<Verdict, WriteError> {
+    /// Stores a `record` that was made of these `lines`, under the `fallback_service` if the parser has found none. Only one
+    /// that has the same name in any request may do without them.
+    pub fn push<T>(
+        &mut self,
+        (sent, lines): (Sent, &[SentLine]),
+        record: Record<T>,
+        fallback_service: Option<&str>,
+    ) -> Result<Verdict, WriteError> {
         let content = record.content;
-        let names = [content.service, content.host];
+        let service = content
+            .service
+            .or_else(|| fallback_service.map(str::to_owned));
+        let names = [service, content.host];
         if self.names.as_ref() != Some(&names) {
             let (resource, stated) = (&mut self.origin.resource, &self.source.resource);
             resource.truncate(stated.len());
@@ -242,8 +253,13 @@ impl<'i> Writer<'i> {
         {
             set_time_aside(row.time, &mut row);
         }
+        let lines = (!lines.is_empty()).then(|| SentLines {
+            lines,
+            fallback_service: fallback_service.unwrap_or(UNKNOWN_SERVICE),
+        });
         (self.intake).push_rewritten_log(
             (&self.source, sent),
+            lines,
             &self.origin,
             row,
             record.line.as_deref(),

@@ -171,6 +171,7 @@ impl Message {
         let message = self.content.take_message();
         Record {
             further_lines: Vec::new(),
+            may_continue: false,
             time,
             line: message.is_some().then(|| text.to_owned()),
             body: message.unwrap_or_else(|| text.to_owned()),

@@ -271,15 +271,22 @@ impl<T> Parser<T> {
         if goes_on || !self.joins_stack_traces {
             self.stack_traces = StackTraces::default();
         }
-        let mut verdict = Verdict::Begins;
+        let (mut verdict, mut may_continue) = (Verdict::Begins, false);
         if self.joins_stack_traces && !goes_on {
             let (stream, written) = containers::unwrapped(&text, &content);
             verdict = self.stack_traces.judge(stream, written);
+            may_continue = self.stack_traces.is_within_trace() || written.starts_with([' ', '\t']);
             if let (Verdict::Joins, Some(open)) = (verdict, &mut self.open) {
                 open.record.body.push('\n');
                 if !written.is_empty() {
                     let (start, time) = (open.record.body.len(), None);
-                    (open.record.further_lines).push(FurtherLine { start, time, tag });
+                    let own_time = stream.and(offer.time).map(|it| it.time);
+                    (open.record.further_lines).push(FurtherLine {
+                        start,
+                        time,
+                        own_time,
+                        tag,
+                    });
                     open.record.body.push_str(written);
                     open.offer.has_stack_trace |= open.is_whole;
                 }
@@ -302,6 +309,7 @@ impl<T> Parser<T> {
             content,
             tag,
             further_lines: Vec::new(),
+            may_continue,
         };
         match self.stack_traces.is_open() {
             true => {

@@ -18,6 +18,9 @@ pub struct Record<T> {
     pub tag: T,
     /// The other lines of the body, but for blank ones.
     pub further_lines: Vec<FurtherLine<T>>,
+    /// Its first line looks like part of a stack trace, so another release may have joined it to the log before. A purge of
+    /// that release holds only if this is true of every line that it would join.
+    pub may_continue: bool,
 }
 
 /// A line of a stack trace, within the record of the line before it.
@@ -27,5 +30,7 @@ pub struct FurtherLine<T> {
     pub start: usize,
     /// That which it would have as a record.
     pub time: Option<Nanos>,
+    /// That which a container's runtime states for it.
+    pub own_time: Option<Nanos>,
     pub tag: T,
 }

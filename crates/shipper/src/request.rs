@@ -333,6 +333,7 @@ fn take_further_lines(
             content,
             tag: line.tag,
             further_lines: Vec::new(),
+            may_continue: true,
         };
         lines.push((Some(separator), line));
     }

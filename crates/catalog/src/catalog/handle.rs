@@ -46,6 +46,7 @@ pub struct Catalog {
     stopped: CancellationToken,
     store_id: Arc<str>,
     pub(super) masking_secret: [u8; 32],
+    pub(super) first_level: Level,
 }
 
 impl Catalog {
@@ -92,6 +93,7 @@ impl Catalog {
         };
         let mut catalog = Self::start_in(context, peers, &cancel);
         catalog.store_id = manifest.id.as_str().into();
+        catalog.first_level = manifest.first_level();
         catalog.masking_secret = blake3::hash(manifest.masking_secret().as_bytes()).into();
         let directory = system::KeyDirectory::new(&catalog.link);
         keys.set_directory(directory.clone());
@@ -156,6 +158,7 @@ impl Catalog {
             stopped: CancellationToken::new(),
             store_id: Arc::default(),
             masking_secret: [0; 32],
+            first_level: Level::default(),
         };
         let Self { link, stop, .. } = catalog.clone();
         host.spawn(Box::pin(async move {

@@ -32,6 +32,11 @@ impl Catalog {
         self.link.level()
     }
 
+    /// The lowest at which anything in the store may have been written.
+    pub fn first_level(&self) -> Level {
+        self.first_level
+    }
+
     /// Raises the store to [`Level::NEWEST`], for good. Returns the level that it had.
     pub async fn upgrade(&self) -> Result<Level> {
         let before = self.heard_afresh(ROLL_CALL_TIMEOUT).await?.heartbeat.level;

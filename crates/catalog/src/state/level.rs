@@ -50,6 +50,12 @@ impl Level {
     pub const WRITE_RULES: Self = Self(3);
     /// `stratum ingest` sends the text of each line of a pipe, for masking. An earlier node would store it as an attribute.
     pub const TEXTS_OF_PIPES: Self = Self(4);
+    /// A row that a parser has made keeps hashes of what was sent for it, in a `_name` that an earlier release cannot
+    /// decode.
+    pub const SENT_HASHES: Self = Self(4);
+    /// A forwarder's record that the node moves or cuts has the ids of what was sent, which an earlier release does not
+    /// ask about.
+    pub const UNALTERED_IDS: Self = Self(4);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
     pub const NEWEST: Self = Self(4);
 

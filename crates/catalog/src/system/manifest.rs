@@ -33,6 +33,9 @@ const fn format_at(level: Level) -> u32 {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ClusterManifest {
     format: u32,
+    /// That which the store was created with, unless that is unknown. No row is older.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    first_format: Option<u32>,
     /// Drawn at random when the store is created.
     pub id: String,
     /// Keeps strangers off the port for peers. To be a node takes more: see `node_keys`.
@@ -53,6 +56,7 @@ impl ClusterManifest {
     pub fn new(settings: Settings, level: Level) -> Self {
         Self {
             format: format_at(level),
+            first_format: None,
             id: format!("{:016x}", rand::random::<u64>()),
             secret: format!("{:032x}", rand::random::<u128>()),
             masking_secret: None,
@@ -149,7 +153,10 @@ impl ClusterManifest {
             return Ok((manifest, false));
         }
         let (settings, level) = new_store.ok_or_else(CatalogError::no_store)?;
-        let manifest = Self::new(settings, level);
+        let manifest = Self {
+            first_format: Some(format_at(level)),
+            ..Self::new(settings, level)
+        };
         if !manifest.create(bucket, PATH).await? {
             return Err(CatalogError::unavailable(
                 "another node is creating the store",
@@ -218,6 +225,12 @@ impl ClusterManifest {
     pub fn level(&self) -> Level {
         let number = self.format.saturating_sub(format_at(Level::default()));
         Level::known(number).expect("a newer format is refused as it is read")
+    }
+
+    /// The lowest at which anything in the store may have been written.
+    pub fn first_level(&self) -> Level {
+        let format = self.first_format.unwrap_or(0);
+        Level::known(format.saturating_sub(format_at(Level::default()))).unwrap_or_default()
     }
 
     /// Keeps the releases that do not know the `level` from starting. It never lowers the format.

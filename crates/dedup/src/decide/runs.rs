@@ -2,7 +2,7 @@
 //!
 //! It came in this very block before, or it lies in a *run* that has an identity. A run is made of logs that have equal
 //! rows, and of records that no row could equal. It ends wherever one of them lacks a known pair on the side of the next.
-//! Its identity is that of its known pairs.
+//! Its identity is that of its known pairs, and of the rowless pairs that go on from them.
 //!
 //! A pair is *known* if its id is stored, or if an equal row has a link to that neighbour. A tombstone has no link, so a
 //! pair is also known if one of its logs is purged and the other cannot have a row.
@@ -16,7 +16,7 @@ use crate::{
     Shape,
     evidence::{Row, has_certain_times, has_identity, has_many_times, may_match_by_chance},
     findings::Depth,
-    record_ids::{Neighbour, Side},
+    record_ids::{Neighbour, Side, rowless::Reach},
 };
 
 /// By the hashes of their two records.
@@ -45,7 +45,11 @@ impl Pass<'_, '_> {
             }
         };
         let pairs = self.stored_pairs(&entries[block.clone()]);
-        let may_have_a_run = has_identity(&self.paired(&Vec::from_iter(block.clone()), &pairs));
+        let has_rowless_pairs = (entries[block.clone()].iter().flat_map(|it| it.parts)).any(|it| {
+            matches!(it.shape, Shape::RowlessPair { .. }) && self.view.get(it.kind, it.id).is_some()
+        });
+        let may_have_a_run =
+            has_rowless_pairs || has_identity(&self.paired(&Vec::from_iter(block.clone()), &pairs));
         if may_have_a_run {
             logs.iter().for_each(|&at| self.want(at, Depth::AllRows));
         }
@@ -61,7 +65,17 @@ impl Pass<'_, '_> {
                     .filter(|&at| !request.is_timed_log(at) || has_row(at)),
             );
             let runs = members.chunk_by(|&a, &b| is_paired(a, Side::After) && follows(b));
-            let runs = runs.map(|run| (run, self.paired(run, &pairs)));
+            let runs = runs.map(|run| {
+                let mut paired = self.paired(run, &pairs);
+                if has_rowless_pairs && !has_identity(&paired) {
+                    let sides = itertools::iproduct!(run.iter().copied(), Side::BOTH);
+                    let sides = sides.filter(|&(at, side)| is_paired(at, side));
+                    paired.extend(
+                        sides.flat_map(|(at, side)| self.rowless_beyond(at, side, has_row)),
+                    );
+                }
+                (run, paired)
+            });
             let runs = Vec::from_iter(runs.filter(|it| !it.1.is_empty()));
             let may_be_chance = may_match_by_chance(runs.len(), has_twins);
             for (run, mut paired) in runs.into_iter().filter(|it| has_identity(&it.1)) {
@@ -139,6 +153,24 @@ impl Pass<'_, '_> {
                     });
                 }
             }
+        }
+        records
+    }
+
+    /// The records without rows that are known to go on from the neighbour on that `side` of a log.
+    fn rowless_beyond(&self, at: usize, side: Side, has_row: impl Fn(usize) -> bool) -> Vec<Row> {
+        let (request, mut records) = (self.request, Vec::new());
+        let mut reach = Reach::of(request.rows[at]);
+        for (number, (it, kind, id)) in request.outwards(at, side).enumerate() {
+            let is_member = it
+                .row
+                .is_some_and(|at| !request.is_timed_log(at) || has_row(at));
+            if is_member || reach.has_identity() || number > 0 && self.view.get(kind, id).is_none()
+            {
+                break;
+            }
+            reach.add(it.record);
+            records.extend((number > 0).then_some(it.record));
         }
         records
     }

@@ -18,6 +18,7 @@ use crate::{
 mod by_ids;
 mod by_rows;
 mod dropped;
+mod joined_lines;
 mod model;
 mod undecidable;
 

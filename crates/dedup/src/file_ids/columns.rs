@@ -46,7 +46,10 @@ impl Parts {
             shapes.push(match shape {
                 Shape::Named | Shape::Place { .. } => 0,
                 Shape::Pair | Shape::Half(_) => 1,
-                Shape::RejectedPair { .. } | Shape::Tie { .. } | Shape::Mark => {
+                Shape::RejectedPair { .. }
+                | Shape::RowlessPair { .. }
+                | Shape::Tie { .. }
+                | Shape::Mark => {
                     unreachable!("a file keeps those apart")
                 }
                 Shape::Block { refused_before } => 2 + refused_before,

@@ -1,6 +1,7 @@
 //! The records of one block, from when they are read until they get their ids.
 
-use stratum_model::{Log, Origin, Value, attribute};
+use itertools::Either;
+use stratum_model::{Log, Nanos, Origin, Value, attribute};
 
 use super::{PARTS_MAX, capacity_bytes, first_bytes, joins::OpenLog, line, sent_time};
 use crate::{
@@ -16,6 +17,8 @@ pub(super) struct Block {
     pub records: Vec<Record>,
     pub aliases: line::Aliases,
     pub open_log: Option<OpenLog>,
+    /// For each named line of a log that has several: the place of that log, the line's hash, and its time.
+    pub joined_lines: Vec<(usize, u128, Option<Nanos>)>,
     pub names_instance: bool,
     pub states_service: bool,
     pub origin: OriginHashes,
@@ -59,7 +62,10 @@ impl Block {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        capacity_bytes(&self.rows) + capacity_bytes(&self.records) + self.aliases.memory_bytes()
+        capacity_bytes(&self.rows)
+            + capacity_bytes(&self.records)
+            + capacity_bytes(&self.joined_lines)
+            + self.aliases.memory_bytes()
     }
 
     /// For each record, the number of its row, or of the next row if it is rejected.
@@ -82,11 +88,18 @@ impl Block {
     pub fn hash(&self, hasher: &mut Hasher, places: impl Iterator<Item = usize>) -> u128 {
         // A log with a uid may have an observed time that its own hash leaves out. It counts here,
         // since a receipt for the block goes by the times of the rows.
-        let words = places.flat_map(|at| {
-            let record = &self.records[at];
+        let records = places.flat_map(|at| {
+            let (record, all) = (&self.records[at], &self.joined_lines);
+            let lines = all[all.partition_point(|it| it.0 < at)..].iter();
+            let mut lines = lines.take_while(move |it| it.0 == at).peekable();
             let time = sent_time(&self.rows[at]).filter(|_| !record.has_time);
-            std::iter::once(record.hash).chain(time.map(|time| time as u128))
+            match lines.peek() {
+                Some(_) => Either::Left(lines.map(|it| (it.1, it.2))),
+                None => Either::Right(std::iter::once((record.hash, time))),
+            }
         });
+        let words =
+            records.flat_map(|(hash, time)| std::iter::once(hash).chain(time.map(|it| it as u128)));
         hasher.combine(Tag::Block, words)
     }
 

@@ -9,7 +9,7 @@ use super::{
     capacity_bytes, id, keyed, line, sent_time, ties, value_of,
 };
 use crate::{
-    IdKind, Sealer,
+    IdKind, Sealer, SentLines,
     digest::{Hasher, Tag},
     evidence::{Row, has_certain_times, has_identity, is_certain, shows_ticks},
 };
@@ -36,6 +36,7 @@ pub struct IdentityBuilder {
     /// `None` without a key.
     pub(super) keyed: Option<keyed::Records>,
     sealer: Option<Sealer>,
+    pub(super) sent_lines: SentLines,
     pub(super) identity: Identity,
 }
 
@@ -57,6 +58,7 @@ impl IdentityBuilder {
             waiting_bytes: 0,
             keyed: has_idempotency_key.then(keyed::Records::default),
             sealer: None,
+            sent_lines: SentLines::default(),
             identity: Identity {
                 has_idempotency_key,
                 key_hash,
@@ -87,10 +89,14 @@ impl IdentityBuilder {
         self.sealer
     }
 
-    /// Says of the last log that a parser has made its row, which cannot give back what was sent.
-    pub fn note_rewritten(&mut self) {
+    /// Says of the last log that a parser has made its row, which cannot give back what was sent. That row may
+    /// `show_another_uid` than the log's name.
+    pub fn note_rewritten(&mut self, shows_another_uid: bool) {
         if let Some(row) = self.block.rows.last_mut() {
             (row.is_findable, row.is_rewritten) = (false, true);
+        }
+        if shows_another_uid && self.block.records.last().is_some_and(|it| it.is_accepted) {
+            self.identity.named_apart.push(self.accepted_records - 1);
         }
     }
 
@@ -228,6 +234,7 @@ impl IdentityBuilder {
             + self.block.memory_bytes()
             + capacity_bytes(&self.waiting)
             + self.waiting_bytes
+            + self.sent_lines.memory_bytes()
             + self.keyed.as_ref().map_or(0, keyed::Records::memory_bytes)
     }
 
@@ -262,6 +269,8 @@ impl IdentityBuilder {
             keyed.note_repeats(&mut self.identity, &mut self.hasher);
         }
         let identity = &mut self.identity;
+        self.sent_lines.sealer = self.sealer;
+        identity.sent_lines = self.sent_lines.into();
         if let Some(sealer) = self.sealer {
             identity.seal(sealer);
         }
@@ -308,7 +317,11 @@ impl IdentityBuilder {
         };
         let has_pairs = block_has_identity && !self.identity.requires_certainty;
         let further = match has_pairs && !all_name_themselves {
-            true => [self.one_sided_pairs(block), self.ties(block)],
+            true => [
+                self.one_sided_pairs(block),
+                self.ties(block),
+                self.rowless_pairs(block),
+            ],
             false => Default::default(),
         };
         self.block_hashes.push(hash);

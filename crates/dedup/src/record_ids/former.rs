@@ -1,6 +1,7 @@
-//! The ids that release 0.1 gave to logs with a uid whose service comes from Kubernetes' attributes.
+//! The ids that earlier releases gave to some logs with a uid, and that cover too little.
 //!
-//! They cover no service, so another deployment's log may have the same. Hence they are only asked about. Where
+//! That of release 0.1 covers no service that comes from Kubernetes' attributes, and that of release 0.4 no stated time
+//! that the node has set aside. So another log may have the same. Hence they are only asked about. Where
 //! one is stored, equal rows decide.
 
 use stratum_model::{Log, Origin, Value};
@@ -35,6 +36,16 @@ impl IdentityBuilder {
                 id: id(IdKind::Record, time, first_bytes(uid), hash),
             });
         }
+    }
+
+    /// For the last row, which had this `hash` without its time.
+    pub(super) fn ask_about_former_id(&mut self, hash: u128, neighbourhood: u64) {
+        let (row, ids) = (self.accepted_records - 1, &mut self.identity.former_ids);
+        ids.pop_if(|it| it.row == row);
+        ids.push(FormerId {
+            row,
+            id: Id::timeless(neighbourhood, hash),
+        });
     }
 }
 

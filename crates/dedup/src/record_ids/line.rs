@@ -97,16 +97,16 @@ impl<'l, 'a> Line<'l, 'a> {
     }
 }
 
-/// The ids of the programs' own uids, among the lines of one block.
+/// The further names of the records of one block: the programs' own uids, and those of lines that are joined.
 #[derive(Default)]
-pub(super) struct Aliases(Vec<Alias>);
+pub(super) struct Aliases(pub Vec<Alias>);
 
-struct Alias {
+pub(super) struct Alias {
     /// Among the records of the block, refused ones included.
-    place: usize,
-    hash: u128,
-    neighbourhood: u64,
-    time: Option<Nanos>,
+    pub place: usize,
+    pub hash: u128,
+    pub neighbourhood: u64,
+    pub time: Option<Nanos>,
 }
 
 impl Aliases {
@@ -127,8 +127,18 @@ impl IdentityBuilder {
         if let (Value::Text(text), Ok(())) = (&line.log.body, verdict) {
             self.note_line(text.len(), line.line_feeds);
         }
-        let (Self { hasher, block, .. }, log) = (&mut *self, line.log);
+        let (
+            Self {
+                hasher,
+                block,
+                identity,
+                accepted_records,
+                ..
+            },
+            log,
+        ) = (&mut *self, line.log);
         if let Some(uid) = line.own_uid.filter(|_| verdict.is_ok()) {
+            identity.named_apart.push(*accepted_records);
             let service = hasher.service_of_uid(origin);
             block.aliases.0.push(Alias {
                 place: block.rows.len(),

@@ -72,6 +72,7 @@ impl Identity {
         {
             self.derive(|it| it.add_marks(floors));
         }
+        self.ask_about_rowless_pairs(stored);
         match self.parts.len() > PARTS_MAX {
             true => Err(TooManyIds),
             false => Ok(self.parts.len() > count),
@@ -156,6 +157,6 @@ impl Identity {
 }
 
 /// For hashes of ids, which are keyed already.
-fn unkeyed_hasher() -> Hasher {
+pub(super) fn unkeyed_hasher() -> Hasher {
     Hasher::new(&Tenant::default(), Signal::Logs, None)
 }

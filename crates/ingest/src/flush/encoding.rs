@@ -12,7 +12,12 @@ use tokio::time::Instant;
 use tracing::Instrument;
 
 use super::{Flusher, Member, identities};
-use crate::{WriteError, batch::Lane, cpu_pool::Helpers, joined_lines::keep};
+use crate::{
+    WriteError,
+    batch::Lane,
+    cpu_pool::Helpers,
+    joined_lines::{keep, without_stored_lines},
+};
 
 /// They take some milliseconds to encode.
 const EXPRESS_RECORDS_MAX: usize = 2048;
@@ -48,9 +53,19 @@ impl Flusher {
         let requests: Vec<_> = members
             .iter()
             .zip(selection.kept_rows.clone())
-            .map(|(Member { request, .. }, kept)| {
+            .enumerate()
+            .map(|(number, (Member { request, .. }, kept))| {
+                let cut = selection
+                    .partly_stored
+                    .iter()
+                    .filter(|it| it.request == number);
                 let logs = Vec::from_iter(request.identity.joined_logs(kept.as_deref()));
-                (request.parts.clone(), kept, logs)
+                (
+                    request.parts.clone(),
+                    kept,
+                    logs,
+                    Vec::from_iter(cut.cloned()),
+                )
             })
             .collect();
         let is_degraded = self.pressure.calls_for_degraded_flush(Instant::now());
@@ -71,7 +86,9 @@ impl Flusher {
         let job = move || {
             let rows: Vec<_> = requests
                 .into_iter()
-                .flat_map(|(parts, kept, logs)| keep(parts, kept, &logs))
+                .flat_map(|(parts, kept, logs, cut)| {
+                    keep(without_stored_lines(parts, &cut), kept, &logs)
+                })
                 .collect();
             let lineage = Lineage {
                 replaces,

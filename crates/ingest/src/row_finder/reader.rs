@@ -22,12 +22,15 @@ use futures::future::try_join_all;
 use itertools::izip;
 use parking_lot::Mutex;
 use stratum_dedup::{BlockTimes, Fingerprint, Fingerprinter};
-use stratum_format::{Column, Fixed, Footer, GroupReader, Severities};
+use stratum_format::{Column, Fixed, Footer, GroupReader, Row, Severities};
 use stratum_model::{ClassId, Delivery, Entry, Expiry, Extent, Kind, Nanos, ObjectName};
 use stratum_store::{Reads, Store, StoreError};
 use tokio::sync::Semaphore;
 
-use super::wanted::{Key, Wanted, fingerprint};
+use super::{
+    as_sent::first_line,
+    wanted::{Key, Wanted, fingerprint},
+};
 use crate::{cpu_pool::CpuPool, retry_check::unreadable};
 
 /// Fetched and not yet decoded, by all searches together. A larger row group is read alone.
@@ -55,7 +58,7 @@ enum Part {
     Keys(usize),
     /// Of the rows of a [`Hit`]. With these, a search that takes too long gets further at each try.
     /// The classes and times are the floors below which rows are passed over.
-    Fingerprints(usize, Vec<Key>, Vec<(ClassId, Nanos)>),
+    Fingerprints(usize, Vec<Key>, Vec<(ClassId, Nanos)>, bool),
     /// With whether the rows that came under a key are among them.
     Blocks(usize, bool),
     /// Of one block.
@@ -105,11 +108,13 @@ impl Reader {
         Ok(hits?.into_iter().flatten().collect())
     }
 
-    /// But for the rows that rules have `dropped`, which a file may still have.
+    /// But for the rows that rules have `dropped`, which a file may still have. `with_first_lines` gives a row that a parser
+    /// may have made a second one.
     pub async fn fingerprints(
         &self,
         hit: &Hit,
         dropped: &Arc<[Expiry]>,
+        with_first_lines: bool,
     ) -> Result<Arc<Vec<Fingerprint>>> {
         let (file, group) = (&hit.file, hit.group);
         let (footer, keys) = (self.footer(file).await?, hit.keys.clone());
@@ -118,7 +123,7 @@ impl Reader {
         let floors = dropped.iter().filter(|it| it.before > times.min);
         let floors =
             floors.map(|it| (it.selector.id(), it.before.min(times.max.saturating_add(1))));
-        let part = Part::Fingerprints(group, keys.clone(), floors.collect());
+        let part = Part::Fingerprints(group, keys.clone(), floors.collect(), with_first_lines);
         let dropped = dropped.clone();
         let load = move |footer: &Footer, reader: GroupReader| {
             let (file, signal) = (footer.object(), footer.signal());
@@ -126,19 +131,25 @@ impl Reader {
             let wanted = Vec::from_iter(stored.iter().map(|it| keys.binary_search(it).is_ok()));
             let rows = (reader.into_rows(signal, &wanted)).map_err(|it| unreadable(file, it))?;
             let mut fingerprinter = Fingerprinter::new(&file.tenant, signal);
-            let found: Option<Vec<_>> = rows
-                .iter()
-                .filter(|row| {
-                    !(dropped.iter())
-                        .any(|it| it.covers(row.service(), row.severity().name(), row.time()))
-                })
-                .map(|it| {
-                    Some(fingerprint(&mut fingerprinter, it, it.delivery())?.with_link(it.link()))
-                })
-                .collect();
-            let mut found = found.ok_or_else(|| StoreError::Damaged(file.clone()))?;
+            let is_dropped = |row: &Row| {
+                (dropped.iter())
+                    .any(|it| it.covers(row.service(), row.severity().name(), row.time()))
+            };
+            let (mut found, mut count) = (Vec::new(), 0);
+            for row in rows.iter().filter(|it| !is_dropped(it)) {
+                let own = fingerprint(&mut fingerprinter, row, row.delivery());
+                found.push(
+                    own.ok_or_else(|| StoreError::Damaged(file.clone()))?
+                        .with_link(row.link()),
+                );
+                let line = with_first_lines.then(|| first_line(row)).flatten();
+                found.extend(
+                    line.map(|it| fingerprinter.first_line(it, row.time(), row.delivery())),
+                );
+                count += 1;
+            }
             found.shrink_to_fit();
-            metrics::counter!("stratum_ingest_compared_rows_total").increment(found.len() as u64);
+            metrics::counter!("stratum_ingest_compared_rows_total").increment(count);
             Ok((size_of_val(&found[..]) + size_of_val(&keys[..]), found))
         };
         let columns = Footer::all_columns(file.signal);

@@ -106,7 +106,7 @@ async fn nor_does_a_line_whose_time_only_its_row_has() {
                     time,
                     ..Log::default()
                 };
-                let verdict = intake.push_rewritten_log(sent, &origin, row, None);
+                let verdict = intake.push_rewritten_log(sent, None, &origin, row, None);
                 assert_eq!(verdict.unwrap(), Ok(()));
             }
         })

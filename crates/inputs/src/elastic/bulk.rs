@@ -12,7 +12,7 @@ use chrono::DateTime;
 use itertools::Itertools;
 use serde::Deserialize;
 use serde_json::{Value as Json, value::RawValue};
-use stratum_dedup::are_certain;
+use stratum_dedup::{SentLine, are_certain};
 use stratum_ingest::{Intake, Sent, WriteError};
 use stratum_logparse::{Calendar, Content, Message, zone_of_name};
 use stratum_model::{Log, Nanos, Rejection, Value};
@@ -234,10 +234,15 @@ fn store(
     if is_collectors {
         unwrap_opentelemetry(content);
     }
-    content.service = content
-        .service
-        .take()
-        .or_else(|| service_of(content, index));
+    let service = service_of(content, index);
+    let line = SentLine {
+        digest: Some(SentLine::digest_of([
+            index.as_bytes(),
+            document.trim_ascii(),
+        ])),
+        has_own_name: matches!(name, Name::Id(..)),
+        ..SentLine::default()
+    };
     let sent = match name {
         Name::Id(id, hash) => {
             let name = names::of_document(hash, time);
@@ -257,7 +262,9 @@ fn store(
             ..Log::default()
         }),
     };
-    Ok(writer.push(sent, record)?.map_err(Fault::Rejected))
+    Ok(writer
+        .push((sent, &[line]), record, service.as_deref())?
+        .map_err(Fault::Rejected))
 }
 
 /// A time without a zone is in that of `event.timezone`, as in Elastic's schema, or else in UTC.

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use stratum_dedup::SentLine;
 use stratum_ingest::{Intake, Sent, WriteError};
 use stratum_logparse::{Message, TraceIds, rename_taken_keys};
 use stratum_logql::stored::{PUSHED_KEYS, PUSHED_LINE, pushed_keys};
@@ -153,10 +154,6 @@ impl<'i> Streams<'i> {
             });
             content.attributes.extend(pair);
         }
-        content.service = content
-            .service
-            .take()
-            .or_else(|| self.likely_service.clone());
         content.level_text = (content.level_text.take().or_else(|| level_of(&metadata)))
             .or_else(|| self.level.clone());
         let stated = Stated::of(&metadata);
@@ -188,7 +185,12 @@ impl<'i> Streams<'i> {
             ..Log::default()
         };
         // The ack counts the rejections.
-        self.writer.push(Sent::Unnamed(sent), record).map(drop)
+        let service = self
+            .service_name
+            .as_deref()
+            .or(self.likely_service.as_deref());
+        let sent = (Sent::Unnamed(sent), &[SentLine::default()][..]);
+        self.writer.push(sent, record, service).map(drop)
     }
 }
 

@@ -10,7 +10,7 @@ use opentelemetry_proto::tonic::collector::logs::v1::{
 use prost::Message;
 use stratum_dedup::StoredRowIds;
 use stratum_ingest::{Ack, Additions, Intake, WriteError};
-use stratum_model::{DAY, Log, Origin, Rejection, Signal, Span};
+use stratum_model::{DAY, Log, Nanos, Origin, Rejection, Signal, Span};
 
 use super::{
     json, json_salvage,
@@ -84,27 +84,41 @@ fn decode(
         (request, skipped_in_json) = (converted.into(), skipped);
     }
     let warning = skipped::warning(signal, &request, skipped_in_json)?;
-    let mut held_bytes = request.len();
+    let (mut held_bytes, mut whole_logs) = (request.len(), Vec::new());
     if options.is_acknowledged {
         let hold = |bytes| intake.hold_buffers(request.len() + bytes);
         if let Some(cut) = truncation::cut_to_fit(signal, &request, hold)?
             && has_only_named_records_that_fit(signal, &request)?
         {
-            (held_bytes, request) = (cut.capacity(), cut.into());
+            let logs = cut.whole_records.iter().filter(|_| signal == Signal::Logs);
+            whole_logs.extend(logs.rev().map(|it| (it.0, request.slice_ref(it.1))));
+            held_bytes =
+                cut.request.capacity() + if whole_logs.is_empty() { 0 } else { held_bytes };
+            request = cut.request.into();
         }
     }
     intake.hold_buffers(held_bytes)?;
     if options.keeps_forbidden {
         intake.refuse_forbidden_services_whole();
     }
-    let (mut logs, mut resource) = (0, OnceCell::new());
+    let (mut logs, mut records, mut resource) = (0, 0, OnceCell::new());
     protobuf::decode(signal, &request, |decoded| {
+        let mut whole = None;
+        if !matches!(decoded, Decoded::NewOrigin | Decoded::EndOfBlock) {
+            whole = whole_logs.pop_if(|it| it.0 == records).map(|it| it.1);
+            records += 1;
+        }
         match decoded {
             Decoded::NewOrigin => intake.change_origin(),
             Decoded::Log(origin, log) => {
                 logs += 1;
-                if options.is_acknowledged {
-                    stamp_if_too_new(origin, log, intake);
+                let is_too_new = options.is_acknowledged && is_too_new(origin, log, intake);
+                let mut sent: Option<Log> = (is_too_new || whole.is_some()).then(|| log.clone());
+                if let Some((sent, whole)) = sent.as_mut().zip(whole.as_deref()) {
+                    sent.body = truncation::whole_body(whole)?;
+                }
+                if is_too_new {
+                    stamp(origin, log, intake);
                 }
                 let resource = || resource.get_or_init(|| parsing::Stated::of(&origin.resource));
                 let additions = match options.parses {
@@ -112,13 +126,16 @@ fn decode(
                     true => parsing::trace_of_attributes(log),
                     false => Additions::default(),
                 };
-                intake.push_parsed_log(origin, log, &additions)?
+                intake.push_altered_log(origin, log, sent.as_ref(), &additions)?
             }
             Decoded::Span(origin, span) => {
-                if options.is_acknowledged {
-                    move_back_if_too_new(span, intake);
-                }
-                intake.push_span(origin, span)?
+                let ahead = intake.time_ahead_if_too_new(span.start);
+                let sent = ahead.filter(|_| options.is_acknowledged).map(|ahead| {
+                    let sent = span.clone();
+                    move_back(span, ahead);
+                    sent
+                });
+                intake.push_altered_span(origin, span, sent.as_ref())?
             }
             Decoded::EndOfBlock => {
                 resource.take();
@@ -149,24 +166,25 @@ fn has_only_named_records_that_fit(signal: Signal, request: &[u8]) -> Result<boo
     Ok(are_named)
 }
 
-/// Leaves it its observed time, if the store takes that, and otherwise none.
-fn stamp_if_too_new(origin: &Origin, log: &mut Log, intake: &Intake) {
-    let stated = match log.time {
+fn stated_time(log: &Log) -> Nanos {
+    match log.time {
         0 => log.observed_time.unwrap_or(0),
         time => time,
-    };
-    if intake.foresee(origin, log, stated) == Err(Rejection::TooNew) {
-        parsing::set_time_aside(stated, log);
-        log.observed_time =
-            (log.observed_time).filter(|it| intake.foresee(origin, log, *it).is_ok());
     }
 }
 
-/// By whole days, so that a retry gets the same time, and the spans of one clock stay in step.
-fn move_back_if_too_new(span: &mut Span, intake: &Intake) {
-    let Some(ahead) = intake.time_ahead_if_too_new(span.start) else {
-        return;
-    };
+fn is_too_new(origin: &Origin, log: &Log, intake: &Intake) -> bool {
+    intake.foresee(origin, log, stated_time(log)) == Err(Rejection::TooNew)
+}
+
+/// Leaves it its observed time, if the store takes that, and otherwise none.
+fn stamp(origin: &Origin, log: &mut Log, intake: &Intake) {
+    parsing::set_time_aside(stated_time(log), log);
+    log.observed_time = (log.observed_time).filter(|it| intake.foresee(origin, log, *it).is_ok());
+}
+
+/// By whole days, so that the spans of one clock stay in step.
+fn move_back(span: &mut Span, ahead: Nanos) {
     let days = (ahead + DAY / 2) / DAY * DAY;
     parsing::keep_stated_time(span.start, &mut span.attributes);
     span.start -= days;

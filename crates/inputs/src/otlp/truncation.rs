@@ -1,7 +1,6 @@
 //! Cuts the records of a forwarder that are over [`RECORD_BYTES_MAX`], since nobody could be told of their rejection.
 //!
-//! It rewrites the request's protobuf before that is decoded. So it builds no tree of a large record, and identities
-//! go by what is stored. What becomes of a record depends only on that record, its resource and its scope:
+//! It rewrites the request's protobuf before that is decoded. So it builds no tree of a large record. What becomes of a record depends only on that record, its resource and its scope:
 //!
 //! 1. If the resource and the scope take over half of the limit, the record moves to a copy of its group, in which
 //!    each of them is cut to a quarter. The records that fit keep theirs whole.
@@ -34,18 +33,43 @@ const BYTES_PER_MEMBER: usize = 8;
 /// These attributes are neither cut nor dropped, and nor are those from which a service is inferred.
 const KEPT_KEYS: [&str; 3] = ["log.record.uid", "stratum.line", "service.name"];
 
+/// A request in which some records have been cut.
+pub struct Cut<'a> {
+    pub request: Vec<u8>,
+    /// Those records as they were sent, each after its place in the new request, in order.
+    pub whole_records: Vec<(usize, &'a [u8])>,
+}
+
+/// The body of a log's `record`, for its identity. One that is a list or a map stays encoded.
+pub fn whole_body(record: &[u8]) -> Result<Value<'_>, Malformed> {
+    let mut body = Value::Empty;
+    each_message(record, 5, |value| {
+        let mut fields = Fields(value);
+        while let Some((number, field)) = fields.read()? {
+            body = match number {
+                1 => Value::Text(field.text()?),
+                7 => Value::Bytes(field.bytes()?.into()),
+                _ => Value::Bytes(value.into()),
+            };
+        }
+        Ok::<_, Malformed>(())
+    })?;
+    Ok(body)
+}
+
 /// `None` if all its records fit. `hold` is told how much the new request takes, as it grows.
-pub fn cut_to_fit(
+pub fn cut_to_fit<'a>(
     signal: Signal,
-    request: &[u8],
+    request: &'a [u8],
     mut hold: impl FnMut(usize) -> Result<(), WriteError>,
-) -> Result<Option<Vec<u8>>, WriteError> {
+) -> Result<Option<Cut<'a>>, WriteError> {
     if !has_oversized(request)? {
         return Ok(None);
     }
     let [of_resource, of_scope, of_record] = schema::nesting(signal);
     hold(request.len())?;
     let mut out = Vec::with_capacity(request.len());
+    let (mut count, mut whole_records) = (0, Vec::new());
     each_message(request, 1, |resource| {
         let resource_bytes = header_bytes(resource)?;
         for cuts_headers in [false, true] {
@@ -54,7 +78,12 @@ pub fn cut_to_fit(
                     let sent = [resource_bytes, header_bytes(scope)?];
                     write_group(out, 2, (scope, of_scope), cuts_headers, |out| {
                         each_message(scope, 2, |record| {
-                            write_record(out, (record, of_record), sent, cuts_headers);
+                            if let Some(is_cut) =
+                                write_record(out, (record, of_record), sent, cuts_headers)
+                            {
+                                whole_records.extend(is_cut.then_some((count, record)));
+                                count += 1;
+                            }
                             hold(out.capacity())
                         })
                     })
@@ -63,7 +92,10 @@ pub fn cut_to_fit(
         }
         Ok::<_, WriteError>(())
     })?;
-    Ok(Some(out))
+    Ok(Some(Cut {
+        request: out,
+        whole_records,
+    }))
 }
 
 fn has_oversized(request: &[u8]) -> Result<bool, Malformed> {
@@ -122,16 +154,17 @@ fn write_group(
 }
 
 /// Writes the `record` if it belongs in this copy of its group, whose headers were `sent` with so many bytes.
+/// Then it returns whether it was cut.
 fn write_record(
     out: &mut Vec<u8>,
     (record, schema): (&[u8], &Schema),
     sent: [usize; 2],
     cuts_headers: bool,
-) {
+) -> Option<bool> {
     let headers: usize = sent.iter().sum();
     let is_oversized = headers + record.len() > RECORD_BYTES_MAX;
     if cuts_headers != (is_oversized && headers > RECORD_BYTES_MAX / 2) {
-        return;
+        return None;
     }
     let start = out.len();
     let cut = is_oversized.then(|| {
@@ -150,8 +183,10 @@ fn write_record(
             RECORD_BYTES_MAX - headers - (out.len() - start),
         )
     });
-    out.extend(cut.flatten().as_deref().unwrap_or(record));
+    let cut = cut.flatten();
+    out.extend(cut.as_deref().unwrap_or(record));
     enclose(out, 2, start);
+    Some(cut.is_some())
 }
 
 /// Makes the bytes from `start` on the content of the field `number`.

@@ -28,7 +28,8 @@ pub fn decode(frames: &[Frame], key: &str, intake: &mut Intake) -> Result<(), Wr
     writer.stamps_refused_times = true;
     for (number, frame) in frames.iter().enumerate() {
         // The ack counts the rejections.
-        (writer.push(Sent::Named(names.of_line(number)), record_of(frame))?).ok();
+        let name = Sent::Named(names.of_line(number));
+        writer.push((name, &[]), record_of(frame), None)?.ok();
     }
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! The inputs through the routes of a whole node in memory. Real clients use them in the end-to-end tests.
 
 mod envelopes;
+mod forwarded;
 mod retries;
 mod syslog;
 mod traces;

@@ -138,7 +138,7 @@ pub async fn begin_purge(fixture: &Fixture, signal: Signal, predicate: Predicate
         },
         Some(|writer, _, rows| {
             rows.iter()
-                .for_each(|row| writer.add(row, Default::default()))
+                .for_each(|row| writer.add(row, Default::default(), Default::default()))
         }),
     );
     let matches = found.await.unwrap().value;

@@ -332,3 +332,33 @@ fn two_tries_are_both_known_though_a_record_between_them_was_refused() {
         check(&tries, &["+", "+", "-1", "-1", "-+-2", "---3"]);
     }
 }
+
+/// The four logs that a mute spares show only twelve times with their next neighbours.
+#[test]
+fn a_run_goes_on_through_logs_that_were_rejected() {
+    for logs_per_time in [1, 5] {
+        let block = |logs: std::ops::Range<i64>| {
+            let level = |number| if number % 25 == 10 { "INFO" } else { "DEBUG" };
+            let log = |it: i64| {
+                format!(
+                    "l{it}@{}/{}",
+                    (1 + it / logs_per_time) * MILLISECOND,
+                    level(it)
+                )
+            };
+            logs.map(log).join(" ")
+        };
+        let muted = Store {
+            has_rule: true,
+            ..Store::default()
+        }
+        .then(&block(0..100));
+        for (has_rule, logs) in itertools::iproduct!([true, false], [0..120, 3..90]) {
+            for store in [muted.clone(), muted.expired()] {
+                let store = Store { has_rule, ..store }.then(&block(logs.clone()));
+                assert!(store.live_rows().map(|it| it.record.body()).all_unique());
+                assert!(has_rule || store.live_rows().count() >= logs.clone().count());
+            }
+        }
+    }
+}

@@ -331,13 +331,22 @@ impl History {
         self.has_rejected[0] |= has_rejected;
         self.has_rejected[1] |= has_rejected && !before.has_links;
         let has_twins = !self.logs.iter().all_unique();
+        // The pairs of such logs expire, and they have no rows to be sought by: see `undecidable`.
+        let is_accepted = |body: &String| rows.iter().any(|it| it.record.body() == *body);
+        let rejects_a_stored_log = (Request::parse(text)
+            .blocks
+            .concat()
+            .iter()
+            .map(Record::body))
+        .any(|it| !is_accepted(&it) && self.first.iter().flatten().contains(&it));
         let is_known_piece = *is_piece
             && text.contains(' ')
             && identity
                 .parts
                 .iter()
                 .any(|it| it.is_block() || it.shape == crate::Shape::Named)
-            && (!self.has_rejected[0] || self.is_fine && !has_twins && !self.has_rejected[1]);
+            && !self.has_rejected[1]
+            && (!self.has_rejected[0] || !has_twins && (self.is_fine || !rejects_a_stored_log));
         let earlier = self.accepted.get(text).cloned().unwrap_or_default();
         for (_, row) in rows
             .iter()

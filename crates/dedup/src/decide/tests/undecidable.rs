@@ -90,3 +90,15 @@ fn a_reordered_block_with_new_logs_among_other_rows_of_its_key_is_stored_where_i
     assert_eq!(rows(&retried), rows(&other));
     retried.check("key:y@3 a@1001 d@2 c@1003 b@1002 x@1", "++++++");
 }
+
+/// The first try stored every log, so its pairs may have expired, and a rejected log has no row to be sought by.
+#[test]
+fn known_issue_a_coarse_piece_is_stored_again_if_a_new_rule_rejects_most_of_it() {
+    let level = |number| if number == 10 { "INFO" } else { "DEBUG" };
+    let log = |it: i64| format!("l{it}@{}/{}", it * MILLISECOND, level(it));
+    let store = Store {
+        has_rule: true,
+        ..Store::with(&(1..30).map(log).join(" "))
+    };
+    store.check(&(1..40).map(log).join(" "), "+");
+}

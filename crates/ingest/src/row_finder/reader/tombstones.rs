@@ -4,14 +4,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use stratum_dedup::Fingerprint;
+use stratum_dedup::{Fingerprint, SentMark};
 use stratum_format::{TombstoneBlock, TombstoneFooter};
 use stratum_model::Entry;
 
 use super::{Hit, Part, Reader, Result};
 use crate::{
     retry_check::unreadable,
-    row_finder::wanted::{Key, Wanted},
+    row_finder::{
+        as_sent::Purged,
+        wanted::{Key, Wanted},
+    },
 };
 
 /// With its service's name and its times.
@@ -25,7 +28,7 @@ impl Reader {
     ) -> Result<Vec<Hit>> {
         let probe = |(group, mut keys): (usize, Vec<Key>)| async move {
             let stored = self.tombstones(file, group).await?;
-            keys.retain(|key| stored.binary_search_by_key(key, |it| it.0).is_ok());
+            keys.retain(|key| stored.binary_search_by_key(key, |it| it.key).is_ok());
             keys.sort_unstable();
             Ok((!keys.is_empty()).then(|| Hit {
                 file: file.clone(),
@@ -39,13 +42,13 @@ impl Reader {
         Ok(hits?.into_iter().flatten().collect())
     }
 
-    /// Those of a `hit`, each with its content.
-    pub async fn tombstones_of(&self, hit: &Hit) -> Result<Vec<(Fingerprint, u64)>> {
+    /// Those of a `hit`.
+    pub async fn tombstones_of(&self, hit: &Hit) -> Result<Vec<Purged>> {
         let stored = self.tombstones(&hit.file, hit.group).await?;
         let found = stored
             .iter()
-            .filter(|it| hit.keys.binary_search(&it.0).is_ok());
-        Ok(found.map(|it| (it.1, it.2)).collect())
+            .filter(|it| hit.keys.binary_search(&it.key).is_ok());
+        Ok(found.copied().collect())
     }
 
     async fn footer_of_tombstones(&self, file: &Arc<Entry>) -> Result<Arc<TombstoneFooter>> {
@@ -59,27 +62,22 @@ impl Reader {
     }
 
     /// Those of one block, in the order of their keys.
-    async fn tombstones(
-        &self,
-        file: &Arc<Entry>,
-        number: usize,
-    ) -> Result<Arc<Vec<(Key, Fingerprint, u64)>>> {
+    async fn tombstones(&self, file: &Arc<Entry>, number: usize) -> Result<Arc<Vec<Purged>>> {
         let footer = self.footer_of_tombstones(file).await?;
         let block = &footer.blocks[number];
         let key = Key::of(&block.service);
         let load = move |fetched: Vec<Bytes>| {
-            let all = TombstoneBlock::decode(&fetched[0]);
-            let mut all = Vec::from_iter(all.map(|it| {
-                (
-                    key(it.time),
-                    Fingerprint::from_bytes(it.identity),
-                    it.content,
-                )
+            let mut marks = fetched.get(1).into_iter().flat_map(|it| it.as_chunks().0);
+            let mut all = Vec::from_iter(TombstoneBlock::decode(&fetched[0]).map(|it| Purged {
+                key: key(it.time),
+                fingerprint: Fingerprint::from_bytes(it.identity),
+                content: it.content,
+                mark: marks.next().copied().and_then(SentMark::from_bytes),
             }));
-            all.sort_unstable_by_key(|it| it.0);
+            all.sort_unstable_by_key(|it| it.key);
             Ok((size_of_val(&all[..]), all))
         };
         let part = Part::Tombstones(number);
-        (self.cached(&file.object, part, vec![block.extent], load)).await
+        (self.cached(&file.object, part, block.extents().collect(), load)).await
     }
 }

@@ -186,7 +186,7 @@ fn requests(signal: Signal, random: &mut SmallRng) -> [Vec<u8>; 4] {
 
 fn cut(signal: Signal, request: &[u8]) -> Vec<u8> {
     let cut = cut_to_fit(signal, request, |_| Ok(())).unwrap();
-    cut.unwrap_or_else(|| request.into())
+    cut.map_or_else(|| request.into(), |it| it.request)
 }
 
 /// A span's attributes, events and links, with those that it counts as dropped, and without the mark.

@@ -15,6 +15,7 @@ mod power_cut;
 mod present;
 mod purges;
 mod put_back;
+mod readings;
 mod recovery;
 mod registrars;
 mod resending;

@@ -1,0 +1,419 @@
+//! One release stores a corpus of every input and purges some of it, and this one takes the retries.
+//!
+//! Each form of line is one that some release reads otherwise than the next. Add one here with any change to the parser or
+//! to the joining of lines.
+
+use std::{collections::BTreeMap, path::PathBuf};
+
+use itertools::{Itertools, iproduct};
+use serde_json::{Value, json};
+
+use super::{
+    copy_of,
+    histories::settle,
+    node_with_grace,
+    resending::IDS,
+    salvage::{holding, recover, without},
+    stop,
+};
+use crate::{
+    bed::{BINARY, Bed, eventually},
+    operation::upgrading::{levels, release_0_3, release_0_4, upgrade},
+    records::{SECOND, now, rfc3339},
+    removal::{call, until_purge_is},
+};
+
+/// Of each first request.
+const LOGS: u64 = 8;
+/// The number of the log that the first release purges, and of the one that this release does.
+const PURGED: [(u64, &str); 2] = [(2, "quokka"), (5, "wombat")];
+
+/// `TIME` is the log's time without a zone, `LATER` and `LAST` are just after that, and `TEXT` its own words.
+const FORMS: [&str; 13] = [
+    "TIMEZ INFO TEXT",
+    "TIME WARN TEXT user=ann",
+    "TIMEZ INFO TEXT otelTraceID=4bf92f3577b34da6a3ce929d0e0e4736",
+    r#"{"@timestamp":"TIMEZ","message":"TEXT"}"#,
+    r#"{"@timestamp":"TIME","message":"TEXT"}"#,
+    r#"{"@timestamp":"TIMEZ","message":"TEXT","traceparent":"00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01"}"#,
+    r#"{"@timestamp":"TIMEZ","message":"TEXT","status":"info","dd":{"service":"cart"}}"#,
+    r#"{"@timestamp":"TIMEZ","message":"TEXT","log.record.uid":"its-own"}"#,
+    "TIMEZ ERROR TEXT\njava.io.IOException: reset\n\tat shop.Cart.pay(Cart.java:7)",
+    "TIMEZ INFO failed\njava.io.IOException: TEXT\n\tat shop.Cart.pay(Cart.java:7)",
+    "TIMEZ ERROR failed\nTraceback (most recent call last):\n  File \"cart.py\", line 7, in pay\nValueError: TEXT",
+    "TIMEZ stderr F ERROR failed\nLATERZ stderr F java.io.IOException: TEXT\nLASTZ stderr F \tat shop.Cart.pay(Cart.java:7)",
+    "TIMEZ stderr F ERROR TEXT\nLATERZ stderr F java.io.IOException: reset",
+];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Route {
+    Lines,
+    Loki,
+    Bulk,
+    BulkWithIds,
+    Otlp,
+    OtlpWithUids,
+}
+
+/// One sender of the corpus.
+struct Sender {
+    name: String,
+    route: Route,
+    form: &'static str,
+    has_key: bool,
+    start: u64,
+}
+
+impl Sender {
+    fn all() -> Vec<Self> {
+        use Route::*;
+        let routes = [Lines, Loki, Bulk, BulkWithIds, Otlp, OtlpWithUids];
+        let began = (now() / SECOND - 600) * SECOND;
+        let all = iproduct!(routes, FORMS.into_iter().enumerate(), [false, true]);
+        let all = all.filter(|it| !matches!(it.0, Bulk | BulkWithIds) || it.1.1.starts_with('{'));
+        let sender =
+            |(place, (route, (number, form), has_key)): (u64, (Route, (usize, _), bool))| Self {
+                name: format!(
+                    "{route:?}{number}{}",
+                    if has_key { "keyed" } else { "bare" }
+                )
+                .to_lowercase(),
+                start: began + place * 2_000_300,
+                route,
+                form,
+                has_key,
+            };
+        (0..).zip(all).map(sender).collect()
+    }
+
+    /// It is precise, so an unchanged retry is certain to be one.
+    fn time(&self, number: u64) -> u64 {
+        self.start + number * 1_000_137_700 + number * number * 7900 + 11
+    }
+
+    fn line(&self, number: u64) -> String {
+        let word = PURGED
+            .iter()
+            .find(|it| it.0 == number)
+            .map_or("fine", |it| it.1);
+        let stamp = |time| rfc3339(time).replace('Z', "");
+        (self.form.replace("TIME", &stamp(self.time(number))))
+            .replace("LATER", &stamp(self.time(number) + 21_300))
+            .replace("LAST", &stamp(self.time(number) + 47_100))
+            .replace("TEXT", &format!("{word} <{} {number}>", self.name))
+    }
+
+    fn request(&self, numbers: &[u64]) -> (String, String) {
+        let (name, logs) = (&self.name, numbers.iter().map(|&it| (it, self.line(it))));
+        let time = |number| self.time(number).to_string();
+        match self.route {
+            Route::Lines => (
+                format!("/api/v1/lines?service={name}"),
+                logs.map(|it| it.1 + "\n").collect(),
+            ),
+            Route::Loki => {
+                let values =
+                    logs.map(|it| json!([time(it.0), it.1, { "traceId": "ab".repeat(16) }]));
+                let stream = json!({ "stream": { "job": name }, "values": values.collect_vec() });
+                (
+                    "/loki/api/v1/push".into(),
+                    json!({ "streams": [stream] }).to_string(),
+                )
+            }
+            Route::Bulk | Route::BulkWithIds => {
+                let id =
+                    |number: u64| (self.route == Route::BulkWithIds).then(|| number.to_string());
+                let action = |number| json!({ "index": { "_index": name, "_id": id(number) } });
+                (
+                    "/_bulk".into(),
+                    logs.map(|it| format!("{}\n{}\n", action(it.0), it.1))
+                        .join(""),
+                )
+            }
+            Route::Otlp | Route::OtlpWithUids => {
+                let pair =
+                    |key, text: &str| json!({ "key": key, "value": { "stringValue": text } });
+                let record = |(number, line): (u64, String)| {
+                    let uid = (self.route == Route::OtlpWithUids)
+                        .then(|| pair("log.record.uid", &number.to_string()));
+                    json!({ "timeUnixNano": time(number), "body": { "stringValue": line }, "attributes": uid.as_slice() })
+                };
+                let resource = json!({ "attributes": [pair("service.name", name)] });
+                let block = json!({ "resource": resource, "scopeLogs": [{ "logRecords": logs.map(record).collect_vec() }] });
+                (
+                    "/v1/logs".into(),
+                    json!({ "resourceLogs": [block] }).to_string(),
+                )
+            }
+        }
+    }
+
+    async fn send(&self, bed: &Bed, numbers: &[u64]) {
+        let (path, body) = self.request(numbers);
+        let mut request = bed
+            .client(0)
+            .post(&path)
+            .header("content-type", "application/json");
+        if self.has_key {
+            request = request.header("idempotency-key", &self.name);
+        }
+        let request = request.body(body);
+        let send = async || {
+            request
+                .try_clone()
+                .unwrap()
+                .send()
+                .await
+                .unwrap()
+                .status()
+                .as_u16()
+        };
+        let status = eventually("it is answered", send, |it| *it != 503).await;
+        // Loki's route has no other way to tell of a purged entry.
+        assert!(
+            status < 300 || (status, self.route) == (400, Route::Loki),
+            "{} {status}",
+            self.name
+        );
+    }
+}
+
+/// What has been sent, and which of it must be stored.
+#[derive(Clone)]
+struct Corpus<'s> {
+    senders: &'s [Sender],
+    purged: Vec<u64>,
+    /// The number of the next new log.
+    next: u64,
+}
+
+impl Corpus<'_> {
+    async fn send(&self, bed: &Bed, numbers: &[u64]) {
+        for some in self.senders.chunks(32) {
+            futures::future::join_all(some.iter().map(|it| it.send(bed, numbers))).await;
+        }
+    }
+
+    async fn purge(&mut self, bed: &Bed, (number, word): (u64, &str)) {
+        let request = json!({ "query": word, "from": "now-1d" });
+        let (_, purge) = call(bed.client(0).post("/api/v1/purges").json(&request)).await;
+        until_purge_is(bed, &purge, "removed").await;
+        self.purged.push(number);
+    }
+
+    async fn check(&self, bed: &Bed, stage: &str) {
+        let rows = bed
+            .rows("SELECT body FROM logs WHERE body LIKE '%<%>%'")
+            .await;
+        let text = |row: &Value| Some(row[0].as_str()?.split(['<', '>']).nth(1)?.to_owned());
+        let mut stored = rows.as_array().unwrap().iter().filter_map(text).counts();
+        let wrong = iproduct!(self.senders, 0..self.next).filter_map(|(sender, number)| {
+            let text = format!("{} {number}", sender.name);
+            let copies = stored.remove(&text).unwrap_or(0);
+            (copies != usize::from(!self.purged.contains(&number))).then_some((text, copies))
+        });
+        assert_eq!(BTreeMap::from_iter(wrong), BTreeMap::new(), "{stage}");
+    }
+
+    /// Sends the first requests again, and then their purged logs among new ones.
+    async fn retry(&mut self, bed: &Bed, stage: &str) {
+        self.send(bed, &Vec::from_iter(0..LOGS)).await;
+        self.check(bed, &format!("whole, {stage}")).await;
+        let new = self.next..self.next + 3;
+        self.next = new.end;
+        self.send(bed, &Vec::from_iter(self.purged.iter().copied().chain(new)))
+            .await;
+        self.check(bed, &format!("cut, {stage}")).await;
+    }
+
+    /// The same, in a copy of the store that has lost its ids. It stops the `bed`.
+    async fn retry_without_ids(&self, bed: &mut Bed, stage: &str) {
+        settle(bed).await;
+        stop(bed).await;
+        let mut copy = holding(&without(&copy_of(bed, "").await, &IDS)).await;
+        assert!(recover(&copy).await.contains("lack ids"));
+        copy.cluster.start_stopped().await.unwrap();
+        self.clone()
+            .retry(&copy, &format!("without ids, {stage}"))
+            .await;
+    }
+}
+
+async fn retry_what_is_stored_by(first: PathBuf) {
+    let (mut bed, senders) = (Bed::stopped([node_with_grace("all", "1s")]), Sender::all());
+    let mut corpus = Corpus {
+        senders: &senders,
+        purged: Vec::new(),
+        next: LOGS,
+    };
+    bed.cluster.nodes[0].binary = first;
+    bed.cluster.start_stopped().await.unwrap();
+    corpus.send(&bed, &Vec::from_iter(0..LOGS)).await;
+    corpus.purge(&bed, PURGED[0]).await;
+    corpus.check(&bed, "at first").await;
+    stop(&mut bed).await;
+
+    bed.cluster.nodes[0].binary = BINARY.into();
+    bed.cluster.start_stopped().await.unwrap();
+    corpus.retry(&bed, "before the upgrade").await;
+    corpus
+        .retry_without_ids(&mut bed, "before the upgrade")
+        .await;
+
+    eventually(
+        "it is upgraded",
+        async || upgrade(&bed.cluster).await,
+        |it| it.0,
+    )
+    .await;
+    bed.cluster.start_stopped().await.unwrap();
+    let [level, level_max] = levels(&bed.cluster).await;
+    assert_eq!(level, level_max);
+    corpus.purge(&bed, PURGED[1]).await;
+    corpus.retry(&bed, "after the upgrade").await;
+    let masking = json!({ "patterns": ["quokka|wombat|Cart"] });
+    assert_eq!(
+        call(bed.client(0).put("/api/v1/masking").json(&masking))
+            .await
+            .0,
+        200
+    );
+    corpus.retry(&bed, "masked").await;
+    corpus.retry_without_ids(&mut bed, "masked").await;
+}
+
+#[tokio::test]
+async fn nothing_that_release_0_3_stored_is_doubled_or_brought_back() {
+    let Some(old) = release_0_3() else { return };
+    retry_what_is_stored_by(old).await;
+}
+
+#[tokio::test]
+async fn nor_what_release_0_4_did() {
+    let Some(old) = release_0_4() else { return };
+    retry_what_is_stored_by(old).await;
+}
+
+#[tokio::test]
+async fn nor_what_this_release_did() {
+    retry_what_is_stored_by(BINARY.into()).await;
+}
+
+/// Release 0.3 made a log of each line, so a rule could reject the first lines and take their frames, or the reverse.
+#[tokio::test]
+async fn a_retry_stores_just_the_lines_of_a_stack_trace_that_release_0_3_rejected() {
+    let Some(old) = release_0_3() else { return };
+    let mut bed = Bed::stopped([node_with_grace("all", "1s")]);
+    bed.cluster.nodes[0].binary = old;
+    bed.cluster.start_stopped().await.unwrap();
+    let time = now() - 3600 * SECOND;
+    let log = |(number, level): (u64, &str)| {
+        let time = rfc3339(time + number * SECOND);
+        format!(
+            "{time} {level} payment {number}\njava.io.IOException: {number}\n\tat shop.Cart.pay(Cart.java:{number})\n"
+        )
+    };
+    let text = String::from_iter((0..).zip(["INFO", "ERROR", "INFO"]).map(log));
+    let send = async |bed: &Bed, service: &str| {
+        let request = bed
+            .client(0)
+            .post(&format!("/api/v1/lines?service={service}"));
+        call(
+            request
+                .header("idempotency-key", service)
+                .body(text.clone()),
+        )
+        .await
+        .1["rejected"]
+            .take()
+    };
+    let set_rules = async |bed: &Bed, rules: Value| {
+        let policy = json!({ "retention": "30d", "rules": rules });
+        assert_eq!(
+            call(bed.client(0).put("/api/v1/retention").json(&policy))
+                .await
+                .0,
+            200
+        );
+    };
+    let cases = [
+        ("firsts", "level:info", 2),
+        ("frames", "-level:error -level:info", 6),
+    ];
+    for (service, query, rejected) in cases {
+        let rule = json!({ "query": format!("service:{service} {query}"), "retention": "10min" });
+        set_rules(&bed, json!([rule])).await;
+        assert_eq!(send(&bed, service).await, rejected);
+        set_rules(&bed, json!([])).await;
+    }
+    stop(&mut bed).await;
+    bed.cluster.nodes[0].binary = BINARY.into();
+    eventually(
+        "it is upgraded",
+        async || upgrade(&bed.cluster).await,
+        |it| it.0,
+    )
+    .await;
+    bed.cluster.start_stopped().await.unwrap();
+    for (service, ..) in cases.repeat(2) {
+        assert_eq!(send(&bed, service).await, 0);
+        let rows = bed
+            .rows(&format!(
+                "SELECT body FROM logs WHERE service = '{service}'"
+            ))
+            .await;
+        let stored =
+            (rows.as_array().unwrap().iter()).flat_map(|it| it[0].as_str().unwrap().lines());
+        assert_eq!(
+            stored.sorted().collect_vec(),
+            text.lines().sorted().collect_vec(),
+            "{service}"
+        );
+    }
+}
+
+/// Only a tombstone of an older row is in doubt, and the sender is told.
+#[tokio::test]
+async fn another_log_at_a_purged_ones_time_is_rejected_only_if_that_was_stored_below_level_4() {
+    let old = release_0_4().map(|it| (it, 1));
+    for (first, rejected) in [(BINARY.into(), 0)].into_iter().chain(old) {
+        let mut bed = Bed::stopped([node_with_grace("all", "1s")]);
+        bed.cluster.nodes[0].binary = first;
+        bed.cluster.start_stopped().await.unwrap();
+        let time = rfc3339((now() / SECOND - 60) * SECOND);
+        let send = async |bed: &Bed, service: &str, texts: &[&str]| {
+            let request = bed
+                .client(0)
+                .post(&format!("/api/v1/lines?service={service}"));
+            let body = texts
+                .iter()
+                .map(|it| format!("{time} INFO {it}\n"))
+                .join("");
+            call(request.body(body)).await.1["rejected"].take()
+        };
+        send(&bed, "old", &["quokka"]).await;
+        stop(&mut bed).await;
+        bed.cluster.nodes[0].binary = BINARY.into();
+        eventually(
+            "it is upgraded",
+            async || upgrade(&bed.cluster).await,
+            |it| it.0,
+        )
+        .await;
+        bed.cluster.start_stopped().await.unwrap();
+        send(&bed, "new", &["quokka"]).await;
+        let mut corpus = Corpus {
+            senders: &[],
+            purged: Vec::new(),
+            next: 0,
+        };
+        corpus.purge(&bed, PURGED[0]).await;
+
+        assert_eq!(send(&bed, "old", &["other"]).await, rejected);
+        assert_eq!(send(&bed, "new", &["other"]).await, 0);
+        for service in ["old", "new"] {
+            assert_eq!(send(&bed, service, &["quokka", "beside it"]).await, 1);
+        }
+        assert_eq!(bed.count("logs WHERE body LIKE '%beside it'").await, 2);
+    }
+}
