@@ -12,6 +12,8 @@
 mod as_sent;
 mod gaps;
 
+use std::ops::Range;
+
 use ahash::{AHashMap, AHashSet};
 use itertools::Itertools;
 use stratum_model::{Delivery, Log, Origin, Signal, Span, Tenant};
@@ -24,7 +26,7 @@ use crate::{
     Depth, Findings, Identity, Probe, Sealer, Unsealed,
     digest::{Hasher, Tag},
     findings::Found,
-    record_ids::{OriginHashes, Side, UID_KEY, value_of},
+    record_ids::{HalfLink, OriginHashes, Side, UID_KEY, value_of},
 };
 
 /// What is compared of a row.
@@ -234,6 +236,9 @@ pub struct EqualRows {
     /// For the hashes of their other forms, those of `wanted` for which they count.
     aliases: AHashMap<u128, u128>,
     found: Vec<Fingerprint>,
+    /// The halves of their links, or `None` for one that has no link, each with its place in `found`. In order, so that
+    /// a line with many copies costs no more to look up than one with few.
+    links: Vec<(Option<HalfLink>, u32)>,
     is_sorted: bool,
     /// How many of those are tombstones.
     purged: AHashMap<u128, u32>,
@@ -257,6 +262,7 @@ impl EqualRows {
             wanted,
             aliases,
             found: Vec::new(),
+            links: Vec::new(),
             is_sorted: true,
             purged: AHashMap::new(),
             purged_contents: AHashSet::new(),
@@ -285,6 +291,25 @@ impl EqualRows {
         }
     }
 
+    /// Does the part of [`Self::note_in`] whose time grows with the stored rows, so that another thread can.
+    #[must_use]
+    pub fn sorted(mut self) -> Self {
+        self.sort();
+        self
+    }
+
+    fn sort(&mut self) {
+        if std::mem::replace(&mut self.is_sorted, true) {
+            return;
+        }
+        self.found.sort_unstable_by_key(|it| (it.hash, it.block));
+        let links = (0..).zip(&self.found).flat_map(|(place, copy)| {
+            let halves = Side::BOTH.map(|side| (copy.link.map(|it| side.half_of(it)), place));
+            halves.into_iter().dedup()
+        });
+        self.links = links.sorted_unstable().collect();
+    }
+
     /// Answers some `probes` of a request. Those that are not among the `sought` have no stored row of their service
     /// and time.
     pub fn note_in(
@@ -294,9 +319,7 @@ impl EqualRows {
         probes: &[Probe],
         sought: &[Sought],
     ) {
-        if !std::mem::replace(&mut self.is_sorted, true) {
-            self.found.sort_unstable_by_key(|it| (it.hash, it.block));
-        }
+        self.sort();
         findings.rows.resize(request.rows.len(), Found::default());
         findings.has_gaps = false;
         for &Probe { row, depth, .. } in probes.iter().filter(|it| it.depth != Depth::AnyTombstone)
@@ -330,23 +353,22 @@ impl EqualRows {
             .both(own.hash)
             .into_iter()
             .take(1 + usize::from(!(row.names_itself && row.is_findable)));
-        let mut copies = hashes
-            .map(|it| self.copies_of(it))
+        let mut places = hashes
+            .map(|it| self.places_of(it))
             .find(|it| !it.is_empty())
             .unwrap_or_default();
-        if copies.is_empty() && request.has_idempotency_key && request.is_timed_log(at) {
-            let keyless = sought
-                .both(sought.bare)
-                .map(|it| self.copies_of(it))
-                .into_iter();
-            let mut keyless = keyless.map(|it| &it[..it.partition_point(|it| it.block.is_none())]);
-            copies = keyless
-                .find(|it| {
-                    it.first()
-                        .is_some_and(|it| !self.purged.contains_key(&it.hash))
-                })
+        if places.is_empty() && request.has_idempotency_key && request.is_timed_log(at) {
+            let keyless = sought.both(sought.bare).map(|hash| {
+                let all = self.places_of(hash);
+                let count = self.found[all.clone()].partition_point(|it| it.block.is_none());
+                (hash, all.start..all.start + count)
+            });
+            places = (keyless.into_iter())
+                .find(|(hash, places)| !places.is_empty() && !self.purged.contains_key(hash))
+                .map(|it| it.1)
                 .unwrap_or_default();
         }
+        let copies = &self.found[places.clone()];
         let is_stored = |&block: &u32| {
             copies
                 .binary_search_by_key(&Some(block), |it| it.block)
@@ -361,11 +383,9 @@ impl EqualRows {
         let mut links = [[false; 2]; 2];
         for side in Side::BOTH {
             for neighbour in request.neighbours(at, side) {
+                let mut halves = request.halves_that_show(&neighbour, side);
                 links[side as usize][usize::from(neighbour.row.is_some())] =
-                    copies.iter().any(|it| {
-                        it.link
-                            .is_some_and(|link| request.is_linked(link, &neighbour, side))
-                    });
+                    halves.any(|half| self.any_has(&places, Some(half)));
             }
         }
         let as_purged = [own.hash, sought.by_key].map(|it| sought.both(it));
@@ -395,7 +415,7 @@ impl EqualRows {
                 }),
             is_of_same_block: own_block.is_some(),
             links,
-            lacks_link: copies.iter().any(|it| it.link.is_none()),
+            lacks_link: self.any_has(&places, None),
             stored_block: (copies.last()).and_then(|last| {
                 own_block
                     .or(last.block)
@@ -406,9 +426,15 @@ impl EqualRows {
         }
     }
 
-    /// In the order of their blocks.
-    fn copies_of(&self, hash: u128) -> &[Fingerprint] {
-        let rest = &self.found[self.found.partition_point(|it| it.hash < hash)..];
-        &rest[..rest.partition_point(|it| it.hash == hash)]
+    /// Where in `found` the copies with this `hash` are, in the order of their blocks.
+    fn places_of(&self, hash: u128) -> Range<usize> {
+        let start = self.found.partition_point(|it| it.hash < hash);
+        start..start + self.found[start..].partition_point(|it| it.hash == hash)
+    }
+
+    /// Whether a copy in one of these `places` has that `half` in its link, or with `None` has no link.
+    fn any_has(&self, places: &Range<usize>, half: Option<HalfLink>) -> bool {
+        let first = (self.links).partition_point(|it| *it < (half, places.start as u32));
+        (self.links.get(first)).is_some_and(|it| *it < (half, places.end as u32))
     }
 }

@@ -31,7 +31,7 @@ use stratum_model::{Attributes, Expiry, Nanos, Value, attribute};
 
 pub(crate) use self::block::OriginHashes;
 use self::block::{Block, Record};
-pub(crate) use self::neighbours::Neighbour;
+pub(crate) use self::neighbours::{HalfLink, Neighbour};
 pub use self::{
     builder::IdentityBuilder,
     joins::Join,

@@ -340,6 +340,8 @@ impl Lookup<'_> {
         let add = |stored: Arc<Vec<_>>| stored.iter().for_each(|it| equal.add(*it));
         unreadable.extend(read_all(reads.collect(), add).await);
         (tombstones.iter()).for_each(|it| equal.add_purged(it.fingerprint, it.content));
+        let sort = move || equal.sorted();
+        let equal = reader.cpu.run(&self.answer.tenant, sort).await?;
         let purged_keys = purges
             .iter()
             .flat_map(|it| &it.keys)

@@ -28,7 +28,14 @@ impl Side {
     fn shift(self) -> u32 {
         32 * self as u32
     }
+
+    pub(crate) fn half_of(self, link: u64) -> HalfLink {
+        (self, (link >> self.shift()) as u32)
+    }
 }
+
+/// What a link says of the neighbour on one side.
+pub(crate) type HalfLink = (Side, u32);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Neighbour {
@@ -45,9 +52,13 @@ impl Neighbour {
 }
 
 impl Identity {
-    /// Whether a row with this `link` had the `neighbour` on that `side`.
-    pub(crate) fn is_linked(&self, link: u64, neighbour: &Neighbour, side: Side) -> bool {
-        (self.forms_of(neighbour.bits())).contains(&((link >> side.shift()) as u32))
+    /// A row had the `neighbour` on that `side` if its link has one of these.
+    pub(crate) fn halves_that_show(
+        &self,
+        neighbour: &Neighbour,
+        side: Side,
+    ) -> impl Iterator<Item = HalfLink> {
+        (self.forms_of(neighbour.bits()).into_iter()).map(move |bits| (side, bits))
     }
 
     /// The record on that `side` of a log that has pairs. If that is rejected, then also the next row of its block.

@@ -429,3 +429,22 @@ async fn an_adoption_does_not_commit_again_what_a_shorter_retention_has_dropped(
     assert!(adopted.unwrap());
     assert_eq!(store.cluster.stored().await, (1, 3));
 }
+
+/// Were each copy compared with each stored one, that would be 60 billion steps, and far outlast the wait for an answer.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rebatched_retry_of_one_repeated_line_is_acknowledged() {
+    const COPIES: usize = 250_000;
+    let cluster = Cluster::new().await;
+    let config = Config {
+        memory_bytes: 2 << 30,
+        ..config(Duration::ZERO)
+    };
+    let store = Store::from_object_store(cluster.bucket.clone());
+    let ingester = Ingester::new(cluster.catalog.clone(), store, config);
+    for further in [1, 2] {
+        let later = (1..=further).map(|it| cluster.now + 2 * it);
+        let times = Vec::from_iter(std::iter::repeat_n(cluster.now, COPIES).chain(later));
+        write(&ingester, "refused", &times).await.unwrap();
+        assert_eq!(cluster.stored().await.1, times.len() as u64);
+    }
+}
