@@ -26,6 +26,8 @@ use crate::{
     watched::Watched,
 };
 
+/// Few records are later than this.
+const WARMED_AGE_MAX: stratum_model::Nanos = stratum_model::HOUR;
 /// How often the archiver looks for work, unless the memtable fills up. Looking costs no request.
 const ARCHIVER_PAUSE: Duration = Duration::from_millis(500);
 const OVERDUE_LOOK_PERIOD: Duration = Duration::from_millis(500);
@@ -117,7 +119,15 @@ impl Registrar {
                     return;
                 };
                 self.index.restore(Manifest::clone(&manifest));
-                self.spawn(|this| async move { this.index.warm(&manifest).await });
+                let since = feed
+                    .head
+                    .clock
+                    .time(feed.uptime)
+                    .saturating_sub(WARMED_AGE_MAX);
+                self.spawn(|this| async move {
+                    this.index.warm(&manifest).await;
+                    this.index.warm_filters(&manifest, since).await;
+                });
                 let earlier = self.own_files(&feed.entries);
                 (self.unread).update(|unread| unread.extend(earlier.iter().map(|it| it.1.clone())));
                 self.spawn(|this| this.read_earlier_files(earlier));

@@ -25,6 +25,66 @@ async fn a_warmed_leader_reads_nothing_for_fresh_ids() {
     assert_eq!(leader.find(&ids(100_010..100_090)).await, ([0; 3], 0));
 }
 
+/// A leader with 1 MiB of its own, and so many bytes in all, that has stored 400,000 ids. Their filters take 800 kB.
+async fn with_an_hour_of_ids(shared_bytes: usize) -> Leader {
+    let mut leader = Leader::new(1 << 20);
+    leader.index.share_memory(shared_bytes);
+    for first in (0..800_000).step_by(8000) {
+        leader
+            .commit(&records((first..first + 8000).step_by(2)), 36)
+            .await;
+    }
+    leader
+}
+
+fn records(numbers: impl Iterator<Item = i64>) -> Ids {
+    let id = |number: i64| Id {
+        time: (number + 1) << 22,
+        hash: xxhash_rust::xxh3::xxh3_128(&number.to_le_bytes()),
+    };
+    let mut ids = Ids::default();
+    ids[IdKind::Record] = numbers.map(|it| (id(it), None)).collect();
+    ids
+}
+
+/// The GETs for 400 new records, from all over that hour.
+async fn reads_for_late_records(leader: &Leader) -> usize {
+    let (found, reads) = leader.find(&records((1..800_000).step_by(2000))).await;
+    assert_eq!(found, [0; 3]);
+    reads
+}
+
+#[tokio::test]
+async fn late_records_cost_no_reads_while_the_memory_of_absent_shards_holds_the_filters() {
+    let leader = with_an_hour_of_ids(4 << 20).await;
+    let reads = reads_for_late_records(&leader).await;
+    assert!(reads < 20, "{reads}");
+    leader.index.share_memory(1 << 20);
+    let reader = &leader.index.reader;
+    assert!(reader.filters.bytes() + reader.pages.bytes() < (1 << 20) / 3);
+    assert!(reads_for_late_records(&leader).await > 100);
+}
+
+#[tokio::test]
+async fn a_new_registrar_reads_ahead_the_filters_of_recent_ids_as_far_as_they_fit() {
+    let mut leader = with_an_hour_of_ids(0).await;
+    for (shared_bytes, since, is_warm) in [
+        (4 << 20, 1, true),
+        (4 << 20, 700_000 << 22, false),
+        (0, 1, false),
+    ] {
+        leader = leader.restart();
+        leader.index.share_memory(shared_bytes);
+        (leader.index.warm_filters(&leader.index.manifest(), since)).await;
+        let newest = leader
+            .find(&records((700_001..800_000).step_by(2000)))
+            .await
+            .1;
+        let all = reads_for_late_records(&leader).await;
+        assert!(newest < 10 && (all < 20) == is_warm, "{newest}, {all}");
+    }
+}
+
 fn logs_with_random_uids(numbers: Range<i64>, state_time: bool) -> Ids {
     let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
     for number in numbers {
