@@ -47,6 +47,7 @@ These eight, in order, explain why Stratum has its shape.
 | [one-rule-for-retries.md](one-rule-for-retries.md) | ids give the evidence and rows the count, which replaced that ledger |
 | [id-window.md](id-window.md), [id-window-attack.md](id-window-attack.md) | stored rows answer old retries, so that most ids expire; what an independent test of that found |
 | [ids-written-once.md](ids-written-once.md) | keeping late ids apart, so that the others are never merged |
+| [bounded-retries.md](bounded-retries.md) | a bound on what a retry reads, and what that gives up |
 | [registrars.md](registrars.md), [retry-floods.md](retry-floods.md) | taking ids out of the leader; why retries fed themselves, and the limits that answer it |
 | [overload.md](overload.md) | keeping acks up when five times too much is offered |
 

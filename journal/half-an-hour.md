@@ -67,7 +67,7 @@ Over the whole run, the p99s were 7.4 s for one term, 6.8 for one service, 12.5 
 | the writers' CPU | 57 cores, or 30 µs a record, against a target of 18. It began at 51 | nearly |
 | memory | 3.1 to 3.6 GB a writer, and 0.3 for the leader. A query node grew from 4.1 to 4.8 | all but the query nodes' |
 | the registrars' uploads | 117 MB/s, where release 0.3 made over 400. The target was 115 | yes |
-| **the registrars' GETs** | 170 a second in minute 1, 2,100 in minute 10 and 4,300 in minute 22 | **no:** [KN133](bugs/KN133-registrars-read-more-each-minute.md) |
+| **the registrars' GETs** | 170 a second in minute 1, 2,100 in minute 10 and 4,300 in minute 22 | **no:** [KN133](bugs/fixed/KN133-registrars-read-more-each-minute.md) |
 | files | 330 more each minute, since an hour settles only at its end. The debt stayed under a second | no |
 | the query nodes' CPU | 16 of their 24 cores were busy in minute 2, and 22 from minute 12 on | they are full |
 | the bucket | 280 PUTs and 875 MB a second. Of that, 64 bytes a record stay as data and summaries, 11 as timelines and 37 as ids | yes |
@@ -85,7 +85,7 @@ No earlier run had crossed one at this rate. Three faults followed each other. T
 
 1. **The finished hour was cut into tiny files** ([KN131](bugs/KN131-a-dense-hour-is-cut-into-tiny-files.md)). In the first minute there were 4,800 more files, and the writers uploaded a quarter more. Flushes slowed, some PUTs timed out, and a few hundred requests were stored without their senders being told.
 2. **Those retries shut out all other writes.** Each waited 20 s for its stored rows to be verified, and meanwhile its whole batch counted as in flight. So each writer refused 185 requests a second and finished one flush in eight seconds, with half of its cores idle. Commit 7529dfd1 fixed that.
-3. **The retries themselves never ended** ([KN132](bugs/KN132-wide-retries-are-never-acknowledged.md)).
+3. **The retries themselves never ended** ([KN132](bugs/fixed/KN132-wide-retries-are-never-acknowledged.md)).
 
 Our first guess was that the tunnel was full. But a round trip took 22 ms, and the shards and the registrars were idle.
 

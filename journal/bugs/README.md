@@ -14,8 +14,11 @@ Found on release 0.3, or while its bugs were fixed. VA are of kinds that people 
 
 | | bug | state |
 |---|---|---|
-| [KN133](KN133-registrars-read-more-each-minute.md) | At the full rate the registrars read more each minute | open |
-| [KN132](KN132-wide-retries-are-never-acknowledged.md) | Hundreds of wide retries are never acknowledged | open |
+| [WG4](fixed/WG4-a-repeated-line-freezes-a-node.md) | The retry of one repeated line freezes a node | fixed |
+| [WL3](fixed/WL3-a-full-link-finishes-no-request.md) | After a surge, all bodies share the link and none ends in time | fixed |
+| [WL4](fixed/WL4-a-retry-reads-the-ids-of-its-second.md) | A retry reads every page of the ids of its second | fixed |
+| [KN133](fixed/KN133-registrars-read-more-each-minute.md) | At the full rate the registrars read more each minute | fixed |
+| [KN132](fixed/KN132-wide-retries-are-never-acknowledged.md) | Hundreds of wide retries are never acknowledged | fixed |
 | [KN131](KN131-a-dense-hour-is-cut-into-tiny-files.md) | The end of a dense hour makes tens of thousands of tiny files | open |
 | [KN130](KN130-a-node-aborts-as-it-exits.md) | A node can abort as it exits | open; release 0.3 has it too |
 | [KN129](fixed/N-masking-misses-some-notations.md) | Masking missed three notations | fixed |

@@ -55,6 +55,7 @@ mod gaps;
 mod image;
 mod in_use;
 mod leader;
+mod losses;
 mod naming;
 mod node;
 mod protocol;
@@ -84,6 +85,7 @@ pub use catalog::{
 pub use config::{Backlog, Config};
 pub use error::{CatalogError, Result};
 pub use leader::OnlyLogged;
+pub use losses::{Candidates, Suspect};
 pub use protocol::{CarriedFile, NodeInfo, Rewrite, RowRange};
 pub use rebuild::{Lineages, RecoveryWarning, Upload};
 pub use recover::{

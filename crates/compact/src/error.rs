@@ -1,10 +1,12 @@
 //! Why a job failed, and whose fault it was.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use stratum_catalog::CatalogError;
 use stratum_format::FormatError;
 use stratum_memory::job::Exceeded;
-use stratum_model::ObjectName;
+use stratum_model::{Entry, ObjectName};
 use stratum_store::StoreError;
 
 #[derive(Debug, thiserror::Error)]
@@ -19,7 +21,7 @@ pub(crate) enum JobError {
     #[error("{error}")]
     Unconfirmed {
         error: Box<FormatError>,
-        object: ObjectName,
+        input: Arc<Entry>,
         reply: Bytes,
     },
     /// The bucket may be out, or may fail for these objects alone.

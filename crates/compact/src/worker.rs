@@ -256,13 +256,19 @@ impl Worker {
     pub async fn confirm<T>(&self, error: JobError) -> Result<T, JobError> {
         let JobError::Unconfirmed {
             error,
-            object,
+            input,
             reply,
         } = error
         else {
             return Err(error);
         };
+        let object = input.object.clone();
+        let damage =
+            (object.kind == Kind::Data).then(|| stratum_format::damaged_extent(&input, &reply));
         if self.store.confirms_damage(&object, reply).await? {
+            if let Some(damage) = damage.flatten() {
+                self.store.report_damage(&object, damage);
+            }
             return Err(JobError::Format(*error));
         }
         let error = StoreError::Unavailable(format!("a reply for {object} was damaged on its way"));
@@ -377,7 +383,7 @@ pub(crate) fn with_reply(error: FormatError, inputs: &[(Arc<Entry>, Bytes)]) -> 
     match inputs.iter().find(|(input, _)| is_blamed(input)) {
         Some((input, reply)) => JobError::Unconfirmed {
             error: error.into(),
-            object: input.object.clone(),
+            input: input.clone(),
             reply: reply.clone(),
         },
         None => error.into(),

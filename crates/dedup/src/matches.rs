@@ -21,6 +21,13 @@ pub struct Match {
     pub may_differ_in_service: bool,
 }
 
+impl Identity {
+    /// Whether any of its rows may be stored under another service.
+    pub fn may_change_services(&self) -> bool {
+        self.rows.iter().any(|it| it.may_change_service)
+    }
+}
+
 impl Known {
     /// Whether any id of the request is stored, or stored rows must be read before it can be decided.
     pub fn may_repeat_rows(&self, identity: &Identity) -> bool {

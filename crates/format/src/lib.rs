@@ -31,7 +31,7 @@ pub use bloom::Bloom;
 pub use column::{AttributeMap, Column, Fixed, HOST_KEY, Storage};
 pub use data::{
     Described, EqualRows, FlushOptions, Footer, Group, GroupReader, MergeOptions, RowHashes,
-    Segment, check_file, describe, encode_file, encode_flush, encode_flush_with,
+    Segment, check_file, damaged_extent, describe, encode_file, encode_flush, encode_flush_with,
     flush_without_repeats, given_rows, index_and_roll_up, lineage_at, lineage_in, merge_files,
     rows_by_service, sample_times, verify_checksums, visit_by_service, visit_file, visit_rows,
     without_repeats,

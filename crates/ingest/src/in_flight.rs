@@ -2,7 +2,7 @@
 //!
 //! When the bucket or the catalog is what limits writes, the memory for writes is no guard. It holds half a
 //! minute of them, so senders give up and send again what is then stored after all, and that only adds to the load.
-//! So once a tenant's flushes are slow, it may have only as many rows in flight as were finished in the
+//! So once a tenant's flushes are slow, it may have only as many rows in flight as were acknowledged in the
 //! last few seconds. By Little's law those are then the wait for an ack.
 //!
 //! Retries may wait far longer, for their stored rows to be read. They do not count against that limit, and
@@ -52,25 +52,38 @@ pub(crate) struct Load {
 
 /// The rows of one flush whose requests have no answer yet.
 #[derive(Clone, Default)]
-pub(crate) struct Unanswered(Arc<AtomicUsize>);
+pub(crate) struct Unanswered(Arc<Counts>);
+
+#[derive(Default)]
+struct Counts {
+    unanswered: AtomicUsize,
+    acknowledged: AtomicUsize,
+}
 
 /// Counts among those until it is dropped.
 pub(crate) struct Share(Unanswered, usize);
 
 impl Unanswered {
     pub fn add(&self, rows: usize) -> Share {
-        self.0.fetch_add(rows, Relaxed);
+        self.0.unanswered.fetch_add(rows, Relaxed);
         Share(self.clone(), rows)
     }
 
     fn rows(&self) -> usize {
-        self.0.load(Relaxed)
+        self.0.unanswered.load(Relaxed)
+    }
+}
+
+impl Share {
+    /// Only such rows raise the limit. Otherwise the more flushes failed, the more would be let in.
+    pub fn acknowledge(self) {
+        self.0.0.acknowledged.fetch_add(self.1, Relaxed);
     }
 }
 
 impl Drop for Share {
     fn drop(&mut self) {
-        self.0.0.fetch_sub(self.1, Relaxed);
+        self.0.0.unanswered.fetch_sub(self.1, Relaxed);
     }
 }
 
@@ -147,7 +160,8 @@ impl InFlight {
                 .iter()
                 .position(|it| Arc::ptr_eq(&it.1.0, &unanswered.0));
             it.running.remove(place.expect("it was pushed"));
-            it.finished_rows = (it.finished_rows() + rows as f64, Instant::now());
+            let acknowledged = unanswered.0.acknowledged.load(Relaxed);
+            it.finished_rows = (it.finished_rows() + acknowledged as f64, Instant::now());
             if is_large_and_long(began, rows) {
                 it.last_long = Some(Instant::now());
             }
@@ -226,12 +240,13 @@ mod tests {
             if !shared.0.is_full(&Tenant::default()) {
                 let (shared, began) = (shared.clone(), Instant::now());
                 flushes.spawn(async move {
+                    let rows = Unanswered::default();
+                    let share = rows.add(50_000);
                     let commit = async {
                         let _turn = shared.1.lock().await;
                         sleep(Duration::from_millis(commit_millis)).await;
+                        share.acknowledge();
                     };
-                    let rows = Unanswered::default();
-                    let _share = rows.add(50_000);
                     shared.0.track(&Tenant::default(), rows, commit).await;
                     (batch >= 600).then(|| began.elapsed().as_secs())
                 });
@@ -250,6 +265,22 @@ mod tests {
             (190..=210).contains(&admitted) && longest <= 8,
             "{admitted}, {longest} s"
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn flushes_that_fail_do_not_raise_the_limit() {
+        for is_acknowledged in [true, false] {
+            let (in_flight, tenant) = (InFlight::new(0), Tenant::default());
+            let [slow, next] = [(); 2].map(|()| Unanswered::default());
+            let (share, _next_share) = (slow.add(10 * ROWS_MIN), next.add(2 * ROWS_MIN));
+            let flush = async move {
+                sleep(WAIT_TARGET).await;
+                is_acknowledged.then(|| share.acknowledge());
+            };
+            in_flight.track(&tenant, slow, flush).await;
+            let look = async { assert_eq!(in_flight.is_full(&tenant), !is_acknowledged) };
+            in_flight.track(&tenant, next, look).await;
+        }
     }
 
     #[tokio::test(start_paused = true)]

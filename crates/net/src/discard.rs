@@ -37,10 +37,32 @@ use tokio::{
 use crate::standing::Standing;
 
 const SILENCE_MAX: Duration = Duration::from_secs(10);
+/// A body that takes longer is short of a link, and not of a processor.
+const REPLY_DELAY_MAX: Duration = Duration::from_millis(50);
 
 /// Takes the extensions of the body's request, and the time by which the body was due had it been
 /// wanted.
 pub async fn discard(extensions: &Extensions, mut body: BodyDataStream, deadline: Instant) {
+    drain(extensions, &mut body, deadline).await;
+}
+
+/// As [`discard`], but it returns soon, so that a sender that heeds the reply need not send the rest. Refused bodies
+/// would otherwise keep a full link full. For the other senders, a task reads on.
+pub async fn discard_behind_reply(
+    extensions: &Extensions,
+    mut body: BodyDataStream,
+    deadline: Instant,
+) {
+    let at_once = timeout(REPLY_DELAY_MAX, drain(extensions, &mut body, deadline));
+    if at_once.await.is_err() {
+        // That task runs beside hyper's, and so cannot know how much of the body is still in the kernel.
+        let mut extensions = extensions.clone();
+        extensions.remove::<Unwanted>();
+        tokio::spawn(async move { discard(&extensions, body, deadline).await });
+    }
+}
+
+async fn drain(extensions: &Extensions, body: &mut BodyDataStream, deadline: Instant) {
     // Just anyone has one body at a time read to its end. HTTP/2 resets the other streams after their
     // replies, which most clients still take, though not curl.
     if (extensions.get::<Arc<Standing>>()).is_some_and(|it| it.is_anonymous_crowd()) {
@@ -50,7 +72,7 @@ pub async fn discard(extensions: &Extensions, mut body: BodyDataStream, deadline
     let drain = async {
         while let Ok(Some(Ok(_))) = timeout(SILENCE_MAX, body.next()).await {
             unwanted.0.set(
-                Body::size_hint(&body)
+                Body::size_hint(&*body)
                     .exact()
                     .and_then(|bytes| bytes.try_into().ok())
                     .unwrap_or(0),
@@ -226,6 +248,36 @@ mod tests {
             .filter_map(|rest| rest.split('>').next())
             .collect();
         assert_eq!(replies, expected);
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_reply_can_come_before_the_body_ends_and_the_next_request_is_whole() {
+        let refuse_early = async |request: Request| {
+            let (head, body) = request.into_parts();
+            discard_behind_reply(&head.extensions, body.into_data_stream(), in_a_minute()).await;
+            "<refused>"
+        };
+        let routes = Router::new()
+            .route("/early", post(refuse_early))
+            .route("/taken", post(count_sevens));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut sender = (TcpStream::connect(listener.local_addr().unwrap()).await).unwrap();
+        tokio::spawn(Listening::default().serve(listener, routes, CancellationToken::new()));
+        let head = |path| format!("POST {path} HTTP/1.1\r\nContent-Length: 1500000\r\n\r\n");
+        let sevens = "7".repeat(1_500_000);
+        let (first, rest) = sevens.split_at(100_000);
+        let steps = [
+            (head("/early") + first, "<refused>"),
+            (rest.to_owned() + &head("/taken") + &sevens, "<1500000>"),
+        ];
+        for (bytes, expected) in steps.iter().cycle().take(40) {
+            sender.write_all(bytes.as_bytes()).await.unwrap();
+            let mut reply = Vec::new();
+            while !reply.ends_with(b">") {
+                assert_ne!(sender.read_buf(&mut reply).await.unwrap(), 0);
+            }
+            assert!(reply.ends_with(expected.as_bytes()));
+        }
     }
 
     #[tokio::test(start_paused = true)]

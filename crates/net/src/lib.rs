@@ -17,7 +17,7 @@ mod tenancy;
 mod tunnel;
 
 pub use certificate::{Certificate, InvalidCertificate};
-pub use discard::discard;
+pub use discard::{discard, discard_behind_reply};
 pub use listen::Listening;
 pub use liveness::PROBE_PATH;
 pub use node_keys::{Directory, KeyId, NodeKeys, Reader};

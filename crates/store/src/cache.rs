@@ -83,6 +83,10 @@ impl ObjectKey {
         }
     }
 
+    pub fn has_checksums(self) -> bool {
+        !self.is_whole
+    }
+
     pub fn at(self, extent: Extent) -> Key {
         Key(self, extent)
     }

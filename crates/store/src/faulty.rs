@@ -51,6 +51,7 @@ pub struct FaultyStore {
     failing_path: Mutex<Option<Path>>,
     standing_fault: Mutex<Option<(&'static str, Fault)>>,
     local_fault: Mutex<Option<(&'static str, Fault)>>,
+    reads: Mutex<std::collections::BTreeMap<String, (u64, u64)>>,
 }
 
 /// A token bucket that holds a quarter of a second's requests.
@@ -133,6 +134,11 @@ impl FaultyStore {
     }
 
     /// How many faults no request has met yet.
+    /// How many GETs and HEADs it has answered in one top `folder`, and the bytes of the GETs.
+    pub fn reads_in(&self, folder: &str) -> (u64, u64) {
+        self.reads.lock().get(folder).copied().unwrap_or_default()
+    }
+
     pub fn faults_left(&self) -> usize {
         self.faults.lock().len()
     }
@@ -209,6 +215,12 @@ impl ObjectStore for FaultyStore {
         }
         let mut reply = self.objects.get_opts(path, options.clone()).await?;
         reply.meta.last_modified -= self.clock_behind;
+        if let Some(folder) = path.parts().next() {
+            let mut reads = self.reads.lock();
+            let (requests, bytes) = reads.entry(folder.as_ref().to_owned()).or_default();
+            *requests += 1;
+            *bytes += u64::from(!options.head) * (reply.range.end - reply.range.start);
+        }
         let body = self.objects.get_opts(path, options).await?.bytes().await?;
         let half = stream::iter([Ok(body.slice(..body.len() / 2))]);
         let chunks = match fault {

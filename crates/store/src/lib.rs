@@ -73,6 +73,7 @@ pub use crate::{
     waits::{Spent, Wait, Waiting, Waits},
 };
 pub use bucket::Stat;
+pub use losses::Loss;
 
 /// A handle on the bucket. Clones share their connections, limits and cache.
 #[derive(Clone)]
@@ -410,9 +411,14 @@ impl Store {
         self.bucket.losses.report(error);
     }
 
-    /// Whether this has lately reported the object as missing or damaged.
-    pub fn has_reported_loss_of(&self, object: &ObjectName) -> bool {
-        self.bucket.losses.has(object)
+    /// For a caller that has verified a data file itself, and has [confirmed](Self::confirms_damage) this `damage`.
+    pub fn report_damage(&self, object: &ObjectName, damage: Extent) {
+        self.bucket.losses.tell_listener(object, Some(damage));
+    }
+
+    /// Has the `listener` hear of each data file that this or any clone finds lost. Only the first listener is kept.
+    pub fn on_loss(&self, listener: impl Fn(Loss) + Send + Sync + 'static) {
+        self.bucket.losses.listener.set(Box::new(listener)).ok();
     }
 
     /// For a `reply` of [`Store::get`] that seems damaged: whether the bucket keeps giving the same

@@ -1,24 +1,38 @@
 //! Tells the operator of objects that are lost or damaged. Otherwise only whoever asked would know,
-//! until the bucket's old versions of them were gone too.
+//! until the bucket's old versions of them were gone too. A listener hears of those that are data files.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, sync::OnceLock};
 
 use parking_lot::Mutex;
-use stratum_model::ObjectName;
+use stratum_model::{Extent, Kind, ObjectName};
+use stratum_wire::message;
 
 use crate::StoreError;
 
 /// Beyond this they are forgotten, and logged again.
 const LOGGED_MAX: usize = 1024;
 
+/// A data file that a read has found missing, cut short or damaged.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Loss {
+    pub object: ObjectName,
+    /// Bytes of it that did not match their checksum. Otherwise a HEAD shows the loss.
+    pub damage: Option<Extent>,
+}
+message!(Loss { 1 object, 2 damage });
+
 #[derive(Default)]
 pub(crate) struct Losses {
     logged: Mutex<HashSet<ObjectName>>,
+    pub listener: OnceLock<Box<dyn Fn(Loss) + Send + Sync>>,
 }
 
 impl Losses {
-    pub fn has(&self, object: &ObjectName) -> bool {
-        self.logged.lock().contains(object)
+    pub fn tell_listener(&self, object: &ObjectName, damage: Option<Extent>) {
+        if let Some(listener) = self.listener.get().filter(|_| object.kind == Kind::Data) {
+            let object = object.clone();
+            listener(Loss { object, damage });
+        }
     }
 
     /// Counts every read that met one, and logs each object once. Other errors are ignored.
@@ -26,6 +40,7 @@ impl Losses {
         let (StoreError::Missing(object) | StoreError::Damaged(object)) = error else {
             return;
         };
+        self.tell_listener(object, None);
         metrics::counter!("stratum_store_lost_reads_total").increment(1);
         let mut logged = self.logged.lock();
         if logged.len() == LOGGED_MAX {
@@ -40,8 +55,6 @@ impl Losses {
 #[cfg(test)]
 mod tests {
     use std::{sync::Arc, time::Duration};
-
-    use stratum_model::Extent;
 
     use super::*;
     use crate::{

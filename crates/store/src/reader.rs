@@ -305,6 +305,9 @@ impl Get {
             let last = wrong_replies.last_chunk::<SAME_REPLIES_FOR_DAMAGE>();
             if last.is_some_and(|it| it.iter().all_equal()) {
                 let damaged = StoreError::Damaged(object.clone());
+                let wrong = std::iter::zip(&self.extents, &sound).find(|it| it.1.is_none());
+                let damage = wrong.map(|it| *it.0).filter(|_| self.key.has_checksums());
+                bucket.losses.tell_listener(object, damage);
                 bucket.losses.report(&damaged);
                 break damaged;
             }

@@ -290,6 +290,8 @@ impl Server {
             }
         }
         let background_store = self.open_in_background()?;
+        catalog.report_losses_of(&store);
+        catalog.report_losses_of(&background_store);
         let (own, to_adopt) = (catalog.clone(), background_store.clone());
         self.background.transfers.spawn(async move {
             own.ready().await;

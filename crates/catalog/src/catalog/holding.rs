@@ -4,11 +4,13 @@ use std::{sync::Arc, time::Duration};
 
 use stratum_dedup::{Cutoff, Ids, Known};
 use stratum_model::{Entry, Tenant};
+use stratum_store::Store;
 
 use super::handle::{ATTEMPT_TIMEOUT, Catalog};
 use crate::{
     env::within,
     error::Result,
+    losses::Candidates,
     node::{Contact, Link},
     protocol::{Heartbeat, Reply, Request, RowRange},
     registrar::client::Asking,
@@ -57,20 +59,40 @@ impl Catalog {
         rows: RowRange,
         history: Option<Revision>,
     ) -> Result<Vec<Arc<Entry>>> {
-        let request = Request::FilesOverlapping(Arc::new(rows));
+        let all = self.candidates(rows, history, usize::MAX).await?.all;
+        all.ok_or_else(Link::misunderstood)
+    }
+
+    /// As [`Self::files_overlapping`], unless they are over `files_max`, and with those that are suspected.
+    pub async fn candidates(
+        &self,
+        rows: RowRange,
+        history: Option<Revision>,
+        files_max: usize,
+    ) -> Result<Candidates> {
+        let request = Request::FilesOverlapping(Arc::new(rows), Some(files_max));
         loop {
             match self
                 .link
                 .call_knowing(history.as_slice(), &request, ATTEMPT_TIMEOUT)
                 .await
             {
-                Ok(Reply::Files(files)) => return Ok(files),
+                Ok(Reply::Files(files, are_too_many, suspects)) => {
+                    let all = (!are_too_many).then_some(files);
+                    return Ok(Candidates { all, suspects });
+                }
                 Ok(Reply::AnotherHistory) => return Err(Link::another_history()),
                 Ok(_) => return Err(Link::misunderstood()),
                 Err(error) if self.stop.is_cancelled() => return Err(error),
                 Err(_) => self.link.pause().await,
             }
         }
+    }
+
+    /// From now on, the leader hears within a heartbeat of each data file that this `store` finds lost or damaged.
+    pub fn report_losses_of(&self, store: &Store) {
+        let losses = self.link.losses.clone();
+        store.on_loss(move |loss| losses.update(|it| it.add(loss)));
     }
 
     /// Tells which of `ids` are stored or held by others, and holds the rest for a few seconds. It

@@ -27,6 +27,7 @@ mod carried_files;
 mod folder;
 mod intake;
 mod large_commits;
+mod losses;
 mod names;
 mod places;
 mod purges;

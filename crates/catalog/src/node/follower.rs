@@ -16,6 +16,8 @@ pub async fn follow(link: &Link) {
     let replica = &link.context.replica;
     let mut under_way = None;
     let (mut in_touch, mut peers_digest) = (false, None);
+    // How many reports of losses the leader of which term has had.
+    let mut told = None;
     loop {
         // A leader fills its replica itself.
         let wants_feed = link.holds_files() && !link.leads();
@@ -24,11 +26,17 @@ pub async fn follow(link: &Link) {
         let mut catch_up = catch_up.or_else(|| wants_feed.then(|| CatchUp::from(replica.get())));
 
         let asked = link.context.host.now();
+        let (reports, losses) = link.losses.read(|it| {
+            let is_news = told.is_none_or(|(reports, _)| reports != it.reports);
+            (it.reports, is_news.then(|| it.reported()))
+        });
+        let tells = losses.is_some();
         let request = Request::Follow {
             node: link.node(),
             cursor: catch_up.as_ref().map(CatchUp::cursor),
             in_touch,
             strain: link.strain.update(|it| it.report(asked)),
+            losses: losses.unwrap_or_default(),
         };
         let reply = link.try_call(&request, TIMEOUT).await;
         // Only this task starts afresh, so that it mixes no pages of two histories.
@@ -47,6 +55,7 @@ pub async fn follow(link: &Link) {
             link.pause().await;
             continue;
         };
+        told = Some((reports, heartbeat.term)).filter(|now| tells || told == Some(*now));
         match catch_up
             .as_mut()
             .zip(page)

@@ -79,6 +79,8 @@ pub struct Link {
     /// Set to have this node give up the lead once, if it has it and another could take it.
     pub is_leaving: Watched<bool>,
     pub strain: Watched<Strain>,
+    /// Those that this node's reads have met.
+    pub losses: Arc<Watched<crate::losses::Losses>>,
     /// As the leader last told of them. Their floors may be out of date.
     pub rules: Watched<crate::state::RuleHistory>,
     /// Likewise.
@@ -114,6 +116,7 @@ impl Link {
             is_leaving: Watched::default(),
             names: Names::default(),
             strain: Watched::default(),
+            losses: Arc::default(),
             rules: Watched::default(),
             write_rules: Watched::default(),
             erased_through: Watched::default(),

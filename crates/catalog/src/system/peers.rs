@@ -40,7 +40,12 @@ pub fn routes(link: Arc<Link>) -> Router {
 /// A node that cannot write the bucket may follow the catalog, as a visitor does. It changes nothing.
 fn as_reader(mut call: Call) -> Option<Call> {
     match &mut call.request {
-        Request::Follow { node, strain, .. } => {
+        Request::Follow {
+            node,
+            strain,
+            losses,
+            ..
+        } => {
             *node = NodeInfo {
                 erased_through: None,
                 may_register: false,
@@ -53,6 +58,7 @@ fn as_reader(mut call: Call) -> Option<Call> {
                 holds_files: false,
             };
             *strain = None;
+            losses.clear();
         }
         Request::Heartbeat
         | Request::Confirm

@@ -64,4 +64,4 @@ pub use removal::{Remainder, Removal, without_rows};
 pub use repeats::{
     EqualRows, RowHashes, flush_without_repeats, given_rows, visit_rows, without_repeats,
 };
-pub use whole_file::{check_file, verify_checksums};
+pub use whole_file::{check_file, damaged_extent, verify_checksums};

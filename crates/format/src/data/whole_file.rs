@@ -4,7 +4,7 @@ use std::{cell::OnceCell, sync::Arc};
 
 use bytes::Bytes;
 use parquet::file::metadata::ParquetMetaData;
-use stratum_model::Entry;
+use stratum_model::{Entry, Extent};
 
 use super::{
     Footer, GroupReader,
@@ -73,7 +73,16 @@ pub fn verify_checksums(entry: &Entry, whole: &Bytes) -> Result<Footer, FormatEr
     Ok(footer)
 }
 
-/// The same, and decodes every row, and all that a recovery would read.
+/// The first extent of a `whole` data file that does not match its checksum.
+pub fn damaged_extent(entry: &Entry, whole: &Bytes) -> Option<Extent> {
+    let Ok(footer) = verified(&entry.object, whole, entry.footer) else {
+        return Some(entry.footer);
+    };
+    let footer = Footer::decode(entry, &footer).ok()?;
+    (footer.all_extents().into_iter()).find(|it| verified(&entry.object, whole, *it).is_err())
+}
+
+/// As [`verify_checksums`], and decodes every row, and all that a recovery would read.
 pub fn check_file(entry: &Entry, whole: &Bytes) -> Result<(), FormatError> {
     let file = WholeFile {
         footer: verify_checksums(entry, whole)?.into(),

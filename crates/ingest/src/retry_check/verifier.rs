@@ -1,49 +1,66 @@
 //! Verifies the checksums of data files, once for all the retries that rest on them.
 //!
-//! A gateway's request has hundreds of services, so its rows may lie in nearly every row group of their
-//! seconds. After a stall every sender retries, and all need the same bytes. So the first reads them and the
-//! others wait for its verdict, which holds for a minute and only while the file has the same ETag.
+//! After a stall every sender retries, and many need the same bytes. So the first reads them and the others wait for its
+//! verdict, which holds for a minute and only while the file has the same ETag.
+//!
+//! Were all retries of a flood to share the link, all would time out together. So they take turns: one reads to its end
+//! once it has begun, and one whose turn does not come soon is refused unread.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use foyer::{Cache, CacheBuilder};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use stratum_format::Footer;
-use stratum_model::{Entry, ObjectName};
-use stratum_store::{Reads, Stat, Store, StoreError};
+use stratum_model::{Entry, Extent, ObjectName, Tenant};
+use stratum_store::{Reads, Store, StoreError};
 use tokio::{
     sync::{Mutex, Semaphore},
-    time::Instant,
+    time::{Instant, timeout_at},
 };
 
-use super::{GROUPS_AT_ONCE_MAX, RetryCheck, unreadable};
+use super::{Fault, unreadable};
 
 /// A disk can spoil a file without a write.
-pub(super) const VERDICT_LIFETIME: Duration = Duration::from_mins(1);
-/// Of all retry checks together. A larger row group is read alone.
+const VERDICT_LIFETIME: Duration = Duration::from_mins(1);
+/// Of the row groups of all retries together, and again of their footers. A larger one is read alone.
 const BYTES_AT_ONCE_MAX: u32 = 8 << 20;
-/// Up to this size, one GET of a whole file costs less than those of its parts.
-const SMALL_FILE_BYTES: u32 = 256 << 10;
+/// What those of a tenant's retries that have their turn may have to read. A larger one has its turn alone.
+const TURN_BYTES_MAX: u32 = 2 * BYTES_AT_ONCE_MAX;
+/// Of one retry.
+const PARTS_AT_ONCE_MAX: usize = 32;
 /// What a verdict takes in the cache, besides its footer.
 const VERDICT_BYTES: usize = 320;
 
-type Result<T> = std::result::Result<T, StoreError>;
+type Result<T, E = StoreError> = std::result::Result<T, E>;
 
-/// A file, its ETag and a part of it.
-type Key = (ObjectName, String, Part);
+/// A file that has just been seen in the bucket, at its full length.
+pub(super) struct Seen {
+    pub file: Arc<Entry>,
+    tag: String,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Part {
-    /// Or all of a small file.
-    Footer,
+pub(super) enum Part {
     Group(usize),
+    /// Where a reader has found damage.
+    Damage(Extent),
 }
+
+/// A part of a file that is to be verified.
+pub(super) struct Read {
+    pub seen: Arc<Seen>,
+    pub part: Part,
+    pub bytes: u64,
+}
+
+/// A file, its ETag and a part of it, or `None` for its footer.
+type Key = (ObjectName, String, Option<Part>);
 
 /// That a part was sound.
 struct Verdict {
     at: Instant,
-    /// Of a [`Part::Footer`], unless the whole file was read.
+    /// If that part is the footer.
     footer: Option<Arc<Footer>>,
 }
 
@@ -52,9 +69,23 @@ type Place = Arc<Mutex<Option<Verdict>>>;
 
 pub(super) struct Verifier {
     pub store: Store,
-    memory: Semaphore,
+    for_footers: Semaphore,
+    for_rows: Semaphore,
+    turns: parking_lot::Mutex<HashMap<Tenant, Arc<Semaphore>>>,
     /// Each with its bytes.
     verdicts: Cache<Key, (Place, usize)>,
+}
+
+impl Seen {
+    fn key(&self, part: Option<Part>) -> Key {
+        (self.file.object.clone(), self.tag.clone(), part)
+    }
+}
+
+impl Verdict {
+    fn is_fresh(&self) -> bool {
+        self.at.elapsed() < VERDICT_LIFETIME
+    }
 }
 
 impl Verifier {
@@ -62,38 +93,87 @@ impl Verifier {
         let verdicts = CacheBuilder::new(cache_bytes).with_shards(1);
         Self {
             store,
-            memory: Semaphore::new(BYTES_AT_ONCE_MAX as usize),
+            for_footers: Semaphore::new(BYTES_AT_ONCE_MAX as usize),
+            for_rows: Semaphore::new(BYTES_AT_ONCE_MAX as usize),
+            turns: parking_lot::Mutex::default(),
             verdicts: verdicts.with_weighter(|_, it: &(_, usize)| it.1).build(),
         }
     }
 
-    pub async fn head(&self, file: &Entry) -> Result<Stat> {
+    pub async fn head(&self, file: &Arc<Entry>) -> Result<Arc<Seen>> {
         let found = self.store.head(&file.object).await?;
-        (found.bytes >= file.bytes)
-            .then_some(found)
-            .ok_or_else(|| StoreError::Damaged(file.object.clone()))
+        let (file, tag) = (file.clone(), found.tag);
+        match found.bytes >= file.bytes {
+            true => Ok(Arc::new(Seen { file, tag })),
+            false => Err(StoreError::Damaged(file.object.clone())),
+        }
     }
 
-    /// Verifies the row groups on which the claims may rest. Returns the file's ETag from before that.
-    pub async fn check_file(&self, file: &Entry, retry_check: &RetryCheck) -> Result<String> {
-        let tag = self.head(file).await?.tag;
-        let key = |part| (file.object.clone(), tag.clone(), part);
-        let Some(footer) = self.once(key(Part::Footer), self.footer(file)).await? else {
-            return Ok(tag);
+    pub async fn footer(&self, seen: &Seen) -> Result<Arc<Footer>> {
+        let file = &seen.file;
+        let read = async {
+            let read = self.read(&self.for_footers, file, &[file.footer]).await?;
+            let footer = Footer::decode(file, &read[0]);
+            Ok(Some(Arc::new(
+                footer.map_err(|it| unreadable(&file.object, it))?,
+            )))
         };
-        let groups = (retry_check.claims.iter()).flat_map(|it| it.groups_in(file, &footer));
-        let checks = Vec::from_iter(groups.sorted_unstable().dedup().map(|group| {
-            let (key, footer) = (key(Part::Group(group)), &footer);
-            async move {
-                let _turn = retry_check.groups_at_once.acquire().await;
-                let read = async { self.read_group(footer, group).await.map(|()| None) };
-                self.once(key, read).await.map(drop)
-            }
-            .boxed()
-        }));
-        let checks = stream::iter(checks).buffer_unordered(GROUPS_AT_ONCE_MAX);
-        checks.try_collect::<()>().await?;
-        Ok(tag)
+        let footer = self.once(seen.key(None), read).await?;
+        Ok(footer.expect("a footer's verdict has it"))
+    }
+
+    /// Does the `reads` of one retry, if its turn comes by the `deadline`. They then go on even if this is dropped, for
+    /// the sake of its next try.
+    pub async fn verify(
+        self: &Arc<Self>,
+        tenant: &Tenant,
+        mut reads: Vec<Read>,
+        deadline: Instant,
+    ) -> Result<(), Fault> {
+        reads.retain(|it| !self.is_verified(it));
+        if reads.is_empty() {
+            return Ok(());
+        }
+        let bytes = (reads.iter().map(|it| it.bytes).sum::<u64>()).min(TURN_BYTES_MAX.into());
+        let turns = (self.turns.lock().entry(tenant.clone()))
+            .or_insert_with(|| Arc::new(Semaphore::new(TURN_BYTES_MAX as usize)))
+            .clone();
+        let turn = timeout_at(deadline, turns.acquire_many_owned(bytes as u32)).await;
+        let (turn, this) = (turn.map_err(|_| Fault::NoTurn)?, self.clone());
+        let task = tokio::spawn(async move {
+            let _turn = turn;
+            let reads = Vec::from_iter(reads.iter().map(|read| {
+                let fault = |error| Fault::File(read.seen.file.clone(), error);
+                (this.verify_part(read).map(move |it| it.map_err(fault))).boxed()
+            }));
+            let reads = stream::iter(reads).buffer_unordered(PARTS_AT_ONCE_MAX);
+            reads.try_collect().await
+        });
+        task.await.unwrap_or(Err(Fault::NoTurn))
+    }
+
+    fn is_verified(&self, read: &Read) -> bool {
+        let entry = self.verdicts.get(&read.seen.key(Some(read.part)));
+        entry.is_some_and(|entry| {
+            let verdict = entry.value().0.try_lock();
+            verdict.is_ok_and(|it| it.as_ref().is_some_and(Verdict::is_fresh))
+        })
+    }
+
+    async fn verify_part(&self, Read { seen, part, .. }: &Read) -> Result<()> {
+        let read = async {
+            let extents = match *part {
+                Part::Group(group) => {
+                    let footer = self.footer(seen).await?;
+                    footer.groups()[group].extents().collect_vec()
+                }
+                Part::Damage(extent) => vec![extent],
+            };
+            self.read(&self.for_rows, &seen.file, &extents)
+                .await
+                .map(|_| None)
+        };
+        self.once(seen.key(Some(*part)), read).await.map(drop)
     }
 
     /// Awaits `read`, unless that part has just been found sound.
@@ -106,7 +186,7 @@ impl Verifier {
         let unread = || (self.verdicts).insert(key.clone(), (Arc::default(), VERDICT_BYTES));
         let place = entry.unwrap_or_else(unread).value().0.clone();
         let mut verdict = place.lock().await;
-        if let Some(fresh) = (verdict.as_ref()).filter(|it| it.at.elapsed() < VERDICT_LIFETIME) {
+        if let Some(fresh) = verdict.as_ref().filter(|it| it.is_fresh()) {
             return Ok(fresh.footer.clone());
         }
         let footer = Box::pin(read).await?;
@@ -116,35 +196,16 @@ impl Verifier {
         Ok(verdict.insert(Verdict { at, footer }).footer.clone())
     }
 
-    /// `None` if the whole file has been verified instead.
-    async fn footer(&self, file: &Entry) -> Result<Option<Arc<Footer>>> {
-        let (object, reads) = (&file.object, Reads::default());
-        if file.bytes <= u64::from(SMALL_FILE_BYTES) {
-            let _held = self.reserve(file.bytes as u32).await;
-            let whole = self.store.get(object, file.bytes).await?;
-            // Otherwise the bytes may have been spoilt on their way, or only where no claim rests.
-            if stratum_format::verify_checksums(file, &whole).is_ok() {
-                return Ok(None);
-            }
-        }
-        let _held = self.reserve(file.footer.length).await;
-        let read = (self.store.read_uncached(object, &[file.footer], &reads)).await?;
-        let footer = Footer::decode(file, &read[0]).map_err(|error| unreadable(object, error))?;
-        Ok(Some(Arc::new(footer)))
-    }
-
-    async fn read_group(&self, footer: &Footer, group: usize) -> Result<()> {
-        let (extents, reads) = (
-            footer.groups()[group].extents().collect_vec(),
-            Reads::default(),
-        );
+    async fn read(
+        &self,
+        memory: &Semaphore,
+        file: &Entry,
+        extents: &[Extent],
+    ) -> Result<Vec<bytes::Bytes>> {
         let bytes = (extents.iter()).fold(0, |sum, it| it.length.saturating_add(sum));
-        let _held = self.reserve(bytes).await;
-        let read = self.store.read_uncached(footer.object(), &extents, &reads);
-        read.await.map(drop)
-    }
-
-    async fn reserve(&self, bytes: u32) -> impl Send {
-        self.memory.acquire_many(bytes.min(BYTES_AT_ONCE_MAX)).await
+        let _held = memory.acquire_many(bytes.min(BYTES_AT_ONCE_MAX)).await;
+        (self.store)
+            .read_uncached(&file.object, extents, &Reads::default())
+            .await
     }
 }

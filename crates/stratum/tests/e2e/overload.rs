@@ -4,7 +4,7 @@ use futures::stream::{self, FuturesUnordered, StreamExt};
 use opentelemetry_proto::tonic::logs::v1::LogRecord;
 use stratum_lab::client::{Export, Failure, Signal};
 use stratum_lab::s3::{Faults, Outage};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::bed::{Bed, TIMEOUT, node};
@@ -97,6 +97,38 @@ async fn bodies_that_have_only_begun_hold_little_memory() {
             .all(|sender| sender.try_read(&mut [0]).is_err()),
         "some were answered, and held nothing"
     );
+}
+
+/// As on a full link, each body keeps growing and none ends.
+#[tokio::test]
+async fn a_node_on_which_many_bodies_crawl_refuses_another_before_it_is_sent() {
+    let bed = Bed::start([node("ingest,catalog,query").flag("memory", "4GiB")]).await;
+    let head = "POST /v1/logs HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: 60000000\r\n\r\n";
+    let (mut senders, mut reply) = (Vec::new(), [0; 1000]);
+    let refused = loop {
+        assert!(senders.len() < 300, "every body is let in");
+        let mut sender = TcpStream::connect(bed.cluster.nodes[0].http())
+            .await
+            .unwrap();
+        sender.write_all(head.as_bytes()).await.unwrap();
+        senders.push(sender);
+        for sender in &mut senders {
+            sender.write_all(&[b' '; 1000]).await.unwrap();
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        if let Some(at) = senders
+            .iter()
+            .position(|it| it.try_read(&mut reply[..12]).is_ok())
+        {
+            break at;
+        }
+    };
+    assert!(refused >= 64, "{refused}");
+    assert_eq!(&reply[..12], b"HTTP/1.1 503");
+    let length = senders[refused].read(&mut reply).await.unwrap();
+    assert!(String::from_utf8_lossy(&reply[..length]).contains("retry-after"));
+    bed.store(&logs_of("shop", [log(now(), "a small one")]))
+        .await;
 }
 
 /// Sends so many logs, which are just under 64 MiB, as one request. The more, the fewer fields each has.
