@@ -122,16 +122,80 @@ async fn a_rule_that_joins_a_shared_search_is_new_and_then_evaluated_at_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_rule_that_is_made_more_frequent_has_missed_no_window() {
-    let world = World::new(&[("cart", 100..150), ("pay", 400..900)]);
-    let _node = world.start("a");
-    for (every, until) in [("1d", 300), ("5s", 500)] {
-        world
-            .save("busy", json!({ "above": 1, "every": every }))
-            .await;
-        world.until(until).await;
+async fn a_rule_that_is_made_more_frequent_evaluates_the_time_since_its_last_window() {
+    for before in [json!({ "every": "1d" }), json!({ "delay": "4m" })] {
+        let world = World::new(&[("cart", 100..150), ("pay", 400..900)]);
+        let _node = world.start("a");
+        for (mut rule, until) in [(before, 300), (json!({ "every": "5s" }), 500)] {
+            rule["above"] = 1.into();
+            world.save("busy", rule).await;
+            world.until(until).await;
+        }
+        let expected = ["firing busy cart", "resolved busy cart", "firing busy pay"];
+        assert_eq!(world.heard(), expected);
     }
-    assert_eq!(world.heard(), ["firing busy pay"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_service_fires_at_once_under_its_new_labels_when_its_rule_is_regrouped() {
+    let by = |fields| format!("| stats count() by {fields}");
+    let edits = [
+        (by("service"), by("service, host")),
+        (by("service, host"), by("service")),
+        (by("service"), by("host")),
+        ("service:pay | stats count()".into(), by("service")),
+    ];
+    for ((before, after), has_expired) in edits.into_iter().cartesian_product([false, true]) {
+        // Without the rows, only a label that both revisions have can tell.
+        if has_expired && !(before.contains("by service") && after.contains("by service")) {
+            continue;
+        }
+        let lines = [("cart", -99..9000), ("pay", -99..50), ("pay", 700..9000)];
+        let world = World::new(&lines);
+        world.conditions.lock().retention_seconds = has_expired.then_some(100);
+        let _node = world.start("a");
+        for (query, until) in [(&before, 500), (&after, 530)] {
+            let rule = json!({ "query": query, "below": 1, "for": "5m" });
+            world.save("quiet", rule).await;
+            world.until(until).await;
+            let firing = world.status().await["firing"].take();
+            assert_eq!(firing.as_array().unwrap().len(), 1, "{before} to {after}");
+        }
+        let last = world.notices().pop().unwrap();
+        assert!(last["status"] == "firing" && last["labels"].to_string().contains("pay"));
+        world.until(800).await;
+        assert_eq!(world.status().await["state"], "ok", "{before} to {after}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_service_whose_rows_have_expired_is_excluded_however_that_is_spelled() {
+    let query = |filter| json!(format!("{filter} | stats count() by service"));
+    for (field, value, is_excluded) in [
+        ("query", query("-service:pa*"), true),
+        ("query", query("service:(cart OR web)"), true),
+        ("query", query("-service:pay in_trace:(status:error)"), true),
+        ("services", json!(["c*"]), true),
+        ("filters", json!(["-service:pay"]), true),
+        ("query", query("service:pa* level:error"), false),
+        ("query", query("-service:pay OR timeout"), false),
+        ("query", query("in_trace:(service:cart)"), false),
+    ] {
+        let world = World::new(&[("cart", -99..900), ("pay", -99..50)]);
+        world.conditions.lock().retention_seconds = Some(100);
+        world.save("quiet", json!({ "below": 1 })).await;
+        let _node = world.start("a");
+        world.until(200).await;
+        let edited = json!({ "below": 1, field: value });
+        world.save("quiet", edited).await;
+        world.until(300).await;
+        let story = ["firing quiet pay", "resolved quiet pay"];
+        assert_eq!(
+            world.heard(),
+            story[..1 + usize::from(is_excluded)],
+            "{value}"
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -461,3 +461,54 @@ async fn a_long_preview_of_a_count_has_what_evaluating_every_window_gives() {
         assert_eq!(found.collect_vec(), expected.collect_vec(), "seed {seed}");
     }
 }
+
+/// The lines of the `text` that webhooks have heard, without their links.
+fn chat(world: &World) -> Vec<String> {
+    let received = world.received.lock();
+    let lines = (received.iter().filter_map(|it| it.2["text"].as_str())).flat_map(str::lines);
+    Vec::from_iter(lines.map(|it| it.split(" http://").next().unwrap().to_owned()))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_chat_is_told_the_description_and_that_a_group_has_not_come_back() {
+    let world = World::new(&[("web", -99..900), ("old", -99..50)]);
+    let _node = world.start("a");
+    for (filter, until) in [("", 100), ("-service:old ", 150)] {
+        let query = format!("{filter}| stats count() by service");
+        let description = "Restart {{ $labels.service }}\n<!here>";
+        let rule = json!({ "query": query, "below": 1, "description": description });
+        world.save("quiet", rule).await;
+        world.until(until).await;
+    }
+    let expected = [
+        "[FIRING] `quiet service=old: 0 is below 1, over 30s` `Restart old &lt;!here&gt;`",
+        "[RESOLVED] `quiet service=old: no longer watched, though it has not come back`",
+    ];
+    assert_eq!(chat(&world), expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_for_total_silence_ends_plainly_when_rows_come() {
+    let world = World::new(&[("web", 100..900)]);
+    world.save("quiet", json!({ "below": 1 })).await;
+    let _node = world.start("a");
+    world.until(150).await;
+    let summary = world.notices()[1]["annotations"]["summary"].take();
+    assert_eq!(summary, "0 is below 1, over 30s");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_measure_that_is_too_low_fires_on_while_it_has_no_value() {
+    let mut lines = vec![("shop", -99..100), ("web", -99..100)];
+    lines.extend([("shop", 300..900), ("shop", 300..900)]);
+    lines.extend([("web", -99..100), ("web", -99..100)]);
+    let world = World::new(&lines);
+    world.conditions.lock().is_ratio = true;
+    let rule = json!({ "below": 15, "above": 25, "window": "10s" });
+    world.save("odd", rule).await;
+    let _node = world.start("a");
+    world.until(290).await;
+    assert_eq!(world.managed(), ["shop"]);
+    world.until(330).await;
+    assert!(world.managed().is_empty());
+}

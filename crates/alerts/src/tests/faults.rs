@@ -402,3 +402,50 @@ async fn a_state_that_is_readable_again_repeats_nothing_and_ends_nothing_that_ho
         assert!(failures.count() <= 2 + 2 * edits.len(), "{context}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_failures_of_a_node_that_loses_the_bucket_end_though_it_is_replaced() {
+    let cases = ["r", "saved/alerts"].into_iter();
+    for (last_raised, successor) in cases.cartesian_product(["a", "c"]) {
+        let world = World::new(&[]);
+        for number in 0..12 {
+            let rule = json!({ "above": 1, "window": format!("{}s", 10 + number) });
+            world.save(&format!("r{number}"), rule).await;
+        }
+        let [lost, _peer] = ["a", "b"].map(|it| world.start(it));
+        (world.at(55, |it| it.cut_from_bucket = ["a".into()].into())).await;
+        let is_raised = |it: &Value| {
+            (it["labels"]["rule"].as_str())
+                .unwrap()
+                .starts_with(last_raised)
+        };
+        while !world.notices().iter().any(is_raised) {
+            sleep(Duration::from_millis(1)).await;
+        }
+        drop(lost);
+        world.lose_disks();
+        world.conditions.lock().cut_from_bucket.clear();
+        let _node = world.start(successor);
+        world.until(200).await;
+        let notices = world.notices();
+        let last_words = notices.iter().rev().unique_by(|it| &it["labels"]);
+        let firing = last_words.filter(|it| it["status"] == "firing");
+        assert_eq!(firing.count(), 0, "{last_raised} {successor}");
+        assert!(world.managed().is_empty(), "{last_raised} {successor}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_that_has_kept_a_nodes_failures_repeats_none_of_them() {
+    let world = World::new(&[]);
+    save_twelve(&world, "r", json!({ "above": 1 })).await;
+    let [first, _second] = ["a", "b"].map(|it| world.start(it));
+    world.at(55, |it| it.bucket_is_down = true).await;
+    world.at(200, |it| it.bucket_is_down = false).await;
+    world.until(300).await;
+    let heard = world.heard();
+    assert_eq!(heard.len(), 2 * (12 + 2));
+    first.stop().await;
+    world.until(400).await;
+    assert_eq!(world.heard(), heard);
+}

@@ -31,8 +31,7 @@ impl Link {
         tokio::time::sleep(Duration::from_millis(30)).await;
         self.0.resumed(address).await;
         let it = self.0.conditions.lock();
-        match it.bucket_is_down || it.cut_off.contains(address) || (is_a_write && it.bucket_is_full)
-        {
+        match it.lacks_bucket(address) || (is_a_write && it.bucket_is_full) {
             true => Err(Error::Generic {
                 store: "Link",
                 source: "it is cut".into(),

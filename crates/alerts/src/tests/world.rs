@@ -91,6 +91,8 @@ pub struct Conditions {
     pub cut_off: BTreeSet<String>,
     /// These reach the bucket too.
     pub cut_from_peers: BTreeSet<String>,
+    /// These reach all but the bucket.
+    pub cut_from_bucket: BTreeSet<String>,
     pub receivers_are_down: bool,
     pub webhook_is_down: bool,
     pub replies_are_lost: bool,
@@ -132,6 +134,12 @@ impl Drop for Process {
 }
 
 impl Conditions {
+    pub fn lacks_bucket(&self, address: &str) -> bool {
+        self.bucket_is_down
+            || self.cut_off.contains(address)
+            || self.cut_from_bucket.contains(address)
+    }
+
     fn is_alone(&self, address: &str) -> bool {
         self.cut_off.contains(address) || self.cut_from_peers.contains(address)
     }
@@ -167,7 +175,8 @@ impl Node for TestNode {
         notifying.into_iter().map(|it| it.0).collect()
     }
 
-    /// It counts by service, under the name of the last word, and knows no filter but `-service:NAME`.
+    /// It counts by service, under the last word of each field after `by`. A service has one `host`. It knows no
+    /// filter but `-service:NAME`.
     async fn search(&self, question: Question) -> Result<Table, SearchError> {
         self.0.resumed(&self.1).await;
         let (conditions, second) = (self.0.conditions.lock().clone(), self.0.second());
@@ -207,7 +216,7 @@ impl Node for TestNode {
         });
         sleep(Duration::from_millis(10 + 1000 * conditions.search_seconds)).await;
         self.0.resumed(&self.1).await;
-        if conditions.is_stale || conditions.bucket_is_down || conditions.is_alone(&self.1) {
+        if conditions.is_stale || conditions.lacks_bucket(&self.1) || conditions.is_alone(&self.1) {
             return Err(SearchError::Unavailable("stale".into()));
         } else if conditions.search_seconds >= 30 {
             self.0.overdue.lock().push(to..self.0.second());
@@ -218,21 +227,26 @@ impl Node for TestNode {
         {
             return Err(SearchError::Refused("too many groups".into()));
         }
-        let key = question.query.rsplit(' ').next().unwrap().to_owned();
+        let fields = question.query.rsplit(" by ").next().unwrap().split(", ");
+        let keys = Vec::from_iter(fields.map(|it| it.rsplit(' ').next().unwrap().to_owned()));
         self.0.questions.lock().push(question);
         self.0
             .answered
             .lock()
             .push((self.0.second(), self.1.clone()));
+        let value_of = |key: &str, service: &str| match key {
+            "host" => Some(label_value(&format!("{service}-1"))),
+            _ => Some(label_value(service)),
+        };
         let row = |(service, count)| Row {
-            keys: [Some(label_value(service))].into(),
+            keys: keys.iter().map(|it| value_of(it, service)).collect(),
             value: (!conditions.has_texts).then_some(count as f64),
             is_kept: true,
             is_kept_without_rows: true,
         };
         Ok(Table {
             snapshot: second as u64,
-            keys: vec![key],
+            keys: keys.clone(),
             measure: "count".into(),
             is_duration: false,
             finds_no_number: conditions.has_texts,
@@ -450,6 +464,10 @@ impl World {
             let written = objects::write(objects, &path, state.encode(), None).await;
             written.unwrap().unwrap();
         }
+    }
+
+    pub fn lose_disks(&self) {
+        self.disks.lock().clear();
     }
 
     pub fn start(self: &Arc<Self>, address: &str) -> Process {
