@@ -1,7 +1,7 @@
 //! Which services and levels a search reads, as far as its terms tell.
 
 use stratum_model::Selector;
-use stratum_plan::Predicate;
+use stratum_plan::{Fixed, Predicate};
 
 use crate::Search;
 
@@ -12,6 +12,16 @@ impl Search {
             true => Selector::ALL,
             false => at_least(self.predicate()),
         }
+    }
+
+    /// Picks at least every row that it matches, whatever its relations find.
+    pub fn selector_of_matches(&self) -> Selector {
+        let mut search = self.clone();
+        while search.unresolved().is_some() {
+            // No selector stands for this test, or for its negation.
+            search.resolve(Predicate::Exists(Fixed::TraceId.into()));
+        }
+        at_least(search.predicate())
     }
 }
 

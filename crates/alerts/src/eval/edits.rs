@@ -16,13 +16,10 @@ impl RuleState {
 
     /// From now on it is evaluated by this revision of its rule. What fires goes on firing.
     pub fn follow(&mut self, rule: &Rule, now: Nanos) {
-        let saved = rule.saved_at.min(now);
-        let (every, delay) =
-            std::mem::replace(&mut self.schedule, (rule.every(), rule.definition.delay()));
-        // A new rule is evaluated at once, on the last window that was due as it was saved. So is one that
-        // becomes more frequent, unless a window was overdue.
-        if self.evaluated == 0 || every > rule.every() && self.evaluated + every + delay > saved {
-            self.evaluated = self.evaluated.max(rule.last_due(saved) - rule.every());
+        self.schedule = (rule.every(), rule.definition.delay());
+        // A new rule is evaluated at once, on the last window that was due as it was saved.
+        if self.evaluated == 0 {
+            self.evaluated = (rule.last_due(rule.saved_at.min(now)) - rule.every()).max(0);
         }
         if self.condition == 0 {
             self.settled = self.evaluated;

@@ -212,10 +212,10 @@ impl RuleState {
             }
         }
         all.extend(known.into_iter().zip(found));
-        let by_service = rule.group_fields.iter().find(|it| it.1.is_service());
-        let alive = LazyCell::new(|| by_service.map(|it| reading.values_of(&it.0)));
+        let by_service = rule.service_label();
+        let alive = LazyCell::new(|| by_service.map(|it| reading.values_of(it)));
         let is_of_a_dead_service = |labels: &Labels| {
-            let service = by_service.and_then(|it| labels.get(&it.0));
+            let service = by_service.and_then(|it| labels.get(it));
             service
                 .is_some_and(|it| labels.len() == 1 || alive.iter().all(|all| !all.contains(&**it)))
         };

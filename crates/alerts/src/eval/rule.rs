@@ -2,9 +2,9 @@
 
 use itertools::Itertools;
 use serde_json::json;
-use stratum_model::{DAY, Expiry, Nanos, Selector, ServiceRange, Signal, Tenant};
+use stratum_model::{DAY, Expiry, Level, Nanos, Selector, ServiceRange, Signal, Tenant};
 use stratum_saved::{AlertRule, Document, Invalid, Saved, label_names};
-use stratum_search::{GroupField, OfService, Search, spell_value};
+use stratum_search::{GroupField, OfService, Search};
 
 use super::{labels::fingerprint, table::Question};
 
@@ -27,6 +27,8 @@ pub struct Rule {
     pub condition: u64,
     /// Picks every row that its `services`, its query and its filters let it read.
     selector: Selector,
+    /// The same, without the spans that only its relations look at.
+    matches: Selector,
     /// Its query or a filter has an `in_trace:` or an `under:`.
     pub has_relations: bool,
     pub of_service: Option<OfService>,
@@ -81,8 +83,11 @@ impl Rule {
         let condition = json!([selection, window.0, every.0, above, below, no_data, hold.0]);
         let search = search.and_then(|it| it.filtered(filters).ok());
         let by_pattern = |it: &String| Selector::Service(it.split('*').map(String::from).collect());
-        let by_services =
-            (services.iter()).map(|it| Selector::Or(it.iter().map(by_pattern).collect()));
+        let with_services = |of_search: fn(&Search) -> Selector| {
+            let by_services =
+                (services.iter()).map(|it| Selector::Or(it.iter().map(by_pattern).collect()));
+            Selector::And(by_services.chain(search.iter().map(of_search)).collect())
+        };
         Self {
             tenant,
             name: String::new(),
@@ -91,11 +96,8 @@ impl Rule {
             shared_search: blake3::hash(shared.to_string().as_bytes()).to_hex()[..32].to_owned(),
             selection,
             condition: fingerprint(&condition),
-            selector: Selector::And(
-                by_services
-                    .chain(search.iter().map(Search::selector))
-                    .collect(),
-            ),
+            selector: with_services(Search::selector),
+            matches: with_services(Search::selector_of_matches),
             has_relations: search.is_some_and(|it| it.has_relations()),
             of_service,
             group_fields,
@@ -156,13 +158,16 @@ impl Rule {
         own.map(|it| it.before)
     }
 
-    /// Whether its query names another service, or excludes this one by name.
+    /// Whether no row of this service can match.
     pub fn excludes(&self, service: &str) -> bool {
-        let compile = |text: &str| Search::compile(self.definition.signal.into(), text).ok();
-        let exclusion = compile(&format!("-service:{}", spell_value(service)));
-        let both = compile(&self.definition.query).zip(exclusion);
-        both.is_some_and(|(own, it)| own.predicate().conjuncts().contains(it.predicate()))
-            || (self.of_service.as_ref()).is_some_and(|it| it.service != service)
+        let mut levels = Level::ALL.iter().map(|it| Some(it.name())).chain([None]);
+        !levels.any(|level| self.matches.matches(service, level))
+    }
+
+    /// The name of the label that has a group's service, if it groups by that.
+    pub fn service_label(&self) -> Option<&str> {
+        let field = self.group_fields.iter().find(|it| it.1.is_service());
+        field.map(|it| &*it.0)
     }
 }
 

@@ -2,6 +2,7 @@
 
 pub mod late;
 pub mod many_groups;
+pub mod review;
 pub mod runner;
 pub mod scheduler;
 pub mod searcher;

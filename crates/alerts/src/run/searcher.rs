@@ -1,27 +1,22 @@
 //! Runs the searches of some rules, and gives each rule its part of the answer.
 
-use std::{collections::HashMap, sync::Arc};
+use std::sync::Arc;
 
 use futures::TryFutureExt;
-use itertools::Itertools;
-use stratum_model::{HOUR, Nanos, Signal};
+use stratum_model::{Nanos, Signal};
 
 use super::{many_groups::Answer, sharing::SharedSearches};
 use crate::{
     eval::{
-        labels::borrowed,
         loss::{Removals, Searched},
         reading::{Reading, Readings},
         rule::question,
-        table::{Question, Table},
+        table::Table,
     },
     node::SearchError,
     quota::Quota,
     store::shard::{Context, Member},
 };
-
-/// After an edit, a remembered group is sought at least this far before its last rows.
-const RECALL: Nanos = HOUR;
 
 /// Asks searches for the rules of one tenant.
 pub struct Searcher {
@@ -93,72 +88,5 @@ impl Searcher {
             take(member, &reading);
             tokio::task::consume_budget().await;
         }
-    }
-
-    /// If the rule's search has been edited, asks the new one for the times in which its groups last had rows.
-    /// One that it does not find there has not fallen silent: the edit has excluded it.
-    pub async fn review_groups(&self, member: &Member) -> Result<(), SearchError> {
-        let (rule, node) = (&*member.rule, &self.context.node);
-        let seen_by = Some((rule.selection, rule.definition.window.0));
-        let edited = member.with(|state, _| {
-            let other = state
-                .seen_by
-                .filter(|it| it.0 != rule.selection && rule.minds_silence());
-            state.seen_by = other.or(seen_by);
-            let groups = state.series.iter().filter(|it| !it.labels.is_empty());
-            Some((
-                other?.1,
-                groups
-                    .map(|it| (it.seen, it.labels.clone()))
-                    .sorted()
-                    .collect_vec(),
-            ))
-        });
-        let Some(Some((window, groups))) = edited else {
-            return Ok(());
-        };
-        let expired = node.expired(&rule.tenant, rule.definition.signal.into());
-        let expired_before = rule.cuts(&expired).max();
-        // For each group of which it can be told: whether the steps keep it without rows, or `None` if it is excluded.
-        let mut results = HashMap::new();
-        for batch in groups.chunk_by(|a, b| a.0 / RECALL == b.0 / RECALL) {
-            let question = Question {
-                from: batch[0].0 - window - RECALL,
-                ..question(&[rule], batch[batch.len() - 1].0)
-            };
-            let _permit = self.quota.searches.acquire().await;
-            let table = match node.search(question).await {
-                Ok(table) => table,
-                Err(error) if error.is_passing() => return Err(error),
-                Err(_) => continue,
-            };
-            let readings = Readings::new(&table, rule);
-            let reading = readings.of(rule);
-            let rows = reading
-                .rows
-                .iter()
-                .filter(|it| it.is_kept || it.is_kept_without_rows);
-            let found = HashMap::<_, _>::from_iter(
-                rows.map(|it| (reading.labels(it), it.is_kept_without_rows)),
-            );
-            for (seen, labels) in batch {
-                let result = found.get(&borrowed(labels)).copied();
-                let can_tell = result.is_some()
-                    || expired_before <= Some(seen - window)
-                    || !labels.keys().all(|it| reading.has_label(it))
-                    || labels.get("service").is_some_and(|it| rule.excludes(it));
-                results.extend(can_tell.then_some((labels, result)));
-            }
-        }
-        member.with(|state, _| {
-            state.seen_by = seen_by;
-            for series in &mut state.series {
-                if let Some(&result) = results.get(&series.labels) {
-                    series.is_excluded = result.is_none();
-                    series.is_dropped_without_rows = result == Some(false);
-                }
-            }
-        });
-        Ok(())
     }
 }
