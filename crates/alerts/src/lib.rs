@@ -35,7 +35,7 @@ pub use self::{
     eval::{
         labels::label_value,
         loss::Purged,
-        table::{Question, Row, Table},
+        table::{Mute, Question, Row, Table},
     },
     node::{Arrivals, Node, SearchError, SharedAnswer, Stamps, StateCopy},
     notify::notifier::{Notifier, Receiver, ReceiverKind},

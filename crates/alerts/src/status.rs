@@ -16,6 +16,7 @@ use crate::{
         link::in_tenant,
         rule::Rule,
         state::RuleState,
+        table::Mute,
     },
     node::Node,
     store::{
@@ -32,6 +33,8 @@ pub struct RuleStatus {
     pub state: State,
     /// A recent window had no value to evaluate: nothing matched, or the measure's field was missing.
     pub no_data: bool,
+    /// The mutes for which its last window may lack logs, the earliest first.
+    pub muted: Vec<Mute>,
     /// The end of the oldest window for which late records still raise an alert. An edit of the condition moves it
     /// up to the newest window. It is null until the rule has been evaluated.
     pub judged_from: Option<String>,
@@ -242,6 +245,7 @@ fn status(name: &str, rule: &RuleState, is_current: bool) -> RuleStatus {
         name: name.to_owned(),
         state,
         no_data: rule.has_no_data && is_current,
+        muted: rule.muted.clone(),
         judged_from: None,
         delivery_error: None,
         firing,

@@ -94,7 +94,7 @@ pub struct Queries<E = Engine> {
 #[derive(Serialize, JsonSchema)]
 pub struct Muted {
     pub service: String,
-    level: Option<String>,
+    pub level: Option<String>,
     pub from: String,
     pub until: String,
 }

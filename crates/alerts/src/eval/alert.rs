@@ -34,6 +34,9 @@ pub struct Alert {
     pub link: String,
     pub began: Nanos,
     pub ended: Option<Nanos>,
+    /// The `summary` says why it ended, which was not simply that its group recovered.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_end_explained: bool,
     /// It is a failure that lasts for as long as reads or searches fail, and says nothing about any one window.
     pub is_of_outage: bool,
     /// Two owners may each end one alert. This tells their ends apart.
@@ -200,6 +203,11 @@ impl Alert {
             );
             self.first.get_or_insert_with(|| before.into());
         }
+    }
+
+    pub fn explain_end(&mut self, why: String) {
+        self.update(self.value, why);
+        self.is_end_explained = true;
     }
 
     /// Takes the start of an `earlier` alert of the same firing. Alertmanager, which shows the earliest start that it

@@ -1,6 +1,10 @@
 //! How what a window holds changes a rule's state.
 
-use std::{cell::LazyCell, collections::HashMap, time::Duration};
+use std::{
+    cell::LazyCell,
+    collections::{HashMap, HashSet},
+    time::Duration,
+};
 
 use stratum_model::{DAY, Nanos};
 use stratum_saved::Labels;
@@ -10,6 +14,7 @@ use super::{
     alert::Alert,
     labels::{borrowed, group_of, owned},
     memory::Reservation,
+    mutes::{mutes_of, while_muted},
     reading::{Loss, Reading},
     rule::Rule,
     state::{RuleState, Series},
@@ -61,6 +66,9 @@ impl RuleState {
             .min(REPEATED_BYTES_MAX / (repeated + rule.link_with(&definition.filters, at).len()));
         let mut room = firing_max.saturating_sub(all.iter().flat_map(|it| &it.0.firing).count());
         let mut is_crowded = false;
+        let unreadable = reading.rows.iter().filter(|it| it.is_unreadable());
+        let mut hides_values = unreadable.clone().any(|it| it.is_kept);
+        let unreadable = HashSet::<_>::from_iter(unreadable.map(|it| reading.labels(it)));
         for (mut series, found) in all {
             let (value, summary) = match found {
                 Found::Rows(row) => (row.value, breach_of_row(rule, reading, row)),
@@ -75,6 +83,19 @@ impl RuleState {
                     .take_if(|_| series.firing.is_none() && at != self.evaluated);
                 self.series.push(series);
                 continue;
+            }
+            if let (None, Some(alert)) = (&summary, &series.firing) {
+                let is_unreadable = unreadable.contains(&borrowed(&series.labels));
+                hides_values |= is_unreadable;
+                // A sum that was too low is no better for having no rows at all.
+                let is_still_low = matches!(found, Found::Silence)
+                    && value.is_none()
+                    && !series.is_dropped_without_rows
+                    && (alert.value.zip(definition.below)).is_some_and(|(it, limit)| it < limit);
+                if is_unreadable || is_still_low {
+                    self.series.push(series);
+                    continue;
+                }
             }
             if self.rival_has_raised(&series, at) {
                 // The rival may have put this window off.
@@ -91,15 +112,20 @@ impl RuleState {
             let is_due = series
                 .breached
                 .is_some_and(|since| at - since >= definition.hold.0);
+            let muted = || while_muted(rule, reading.table, &series.labels);
+            let summary =
+                summary.map(|it| muted().into_iter().fold(it, |it, why| it + ", " + &why));
             match (summary, series.firing.take()) {
                 (None, None) => {}
                 (None, Some(mut alert)) => {
-                    if series.silent.is_some()
+                    let is_forgotten = series.silent.is_some()
+                        && !series.labels.is_empty()
                         && rule.minds_silence()
-                        && matches!(found, Found::Nothing)
-                    {
-                        let summary = "no longer watched, though it has not come back";
-                        alert.update(alert.value, summary.into());
+                        && matches!(found, Found::Nothing);
+                    if is_forgotten {
+                        alert.explain_end("no longer watched, though it has not come back".into());
+                    } else if let Some(why) = muted() {
+                        alert.explain_end(format!("ended {why}"));
                     }
                     self.end(alert, at);
                 }
@@ -143,6 +169,11 @@ impl RuleState {
                 "`{}` finds values, but no number",
                 reading.table.measure
             ))
+        } else if hides_values {
+            Some(format!(
+                "`{}` leaves out all the values of some groups: they are no numbers, or the field has both bare numbers and durations",
+                reading.table.measure
+            ))
         } else if reading.loss == Some(Loss::BeforeEvaluation) {
             Some(format!(
                 "records had expired, or been purged, before the windows up to {} were evaluated",
@@ -163,6 +194,7 @@ impl RuleState {
             None => self.end_failure(at),
         }
         self.changes += u64::from(!self.is_evaluated || self.pending().count() != pending_before);
+        self.muted = mutes_of(rule, reading.table).cloned().collect();
         (self.evaluated, self.failing) = (at, None);
         (self.is_evaluated, self.is_failure_confirmed) = (true, true);
     }
@@ -294,7 +326,11 @@ pub fn is_inconclusive(
 }
 
 pub fn breach_of_row(rule: &Rule, reading: &Reading, row: &Row) -> Option<String> {
-    breach(rule, reading, row.value.filter(|_| row.is_kept), true)
+    let summary = breach(rule, reading, row.value.filter(|_| row.is_kept), true)?;
+    Some(match row.skipped {
+        0 => summary,
+        count => format!("{summary}, without {count} values of another kind"),
+    })
 }
 
 /// In words, how a group meets the rule's condition, if it does.

@@ -14,6 +14,7 @@ pub mod link;
 pub mod loss;
 pub mod memory;
 pub mod merge;
+pub mod mutes;
 pub mod provisional;
 pub mod reading;
 pub mod redaction;

@@ -14,6 +14,7 @@ use super::{
     alert::{Alert, Durability, PastFiring},
     labels::bytes_of,
     rule::Rule,
+    table::Mute,
     windows::Windows,
 };
 
@@ -93,6 +94,9 @@ pub struct RuleState {
     pub is_evaluated: bool,
     /// The last had no value to evaluate.
     pub has_no_data: bool,
+    /// Those for which it may have lacked logs.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub muted: Vec<Mute>,
     /// No window up to this one is evaluated again.
     pub settled: Nanos,
     /// `past` lacks the firings that had ended by then, since they were too many.

@@ -1,5 +1,6 @@
 //! A rule's search, and its answer.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use stratum_model::{Nanos, Signal, Tenant};
 use stratum_search::Trend;
@@ -40,19 +41,41 @@ pub struct Table {
     pub value_without_rows: Option<f64>,
     pub trend: Trend,
     pub rows: Vec<Row>,
+    /// Those for which it may lack logs, the earliest first.
+    pub muted: Vec<Mute>,
+}
+
+/// Logs of this service, at or below this level, were rejected in these times.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[schemars(rename = "RuleMute")]
+pub struct Mute {
+    pub service: String,
+    /// Null if all its logs were.
+    pub level: Option<String>,
+    pub from: String,
+    pub until: String,
 }
 
 /// One group of a [`Table`].
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Row {
     /// As [`crate::label_value`] spells them.
     pub keys: Box<[Option<Box<str>>]>,
     #[serde(with = "as_bits")]
     pub value: Option<f64>,
+    /// How many values the measure left out, since they are no numbers, or of the rarer of numbers and durations.
+    pub skipped: u64,
     /// By the steps after `stats`.
     pub is_kept: bool,
     /// Those would keep it if it fell silent.
     pub is_kept_without_rows: bool,
+}
+
+impl Row {
+    /// It has values, and the measure has left out every one.
+    pub fn is_unreadable(&self) -> bool {
+        self.value.is_none() && self.skipped > 0
+    }
 }
 
 /// JSON has no infinity, and may not give the last digit back.

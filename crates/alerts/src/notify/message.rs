@@ -26,18 +26,16 @@ pub struct Wording<'a> {
 impl Wording<'_> {
     /// As Alertmanager's API takes it. It takes an alert for resolved once `ends` has passed.
     pub fn alert(&self, alert: &Alert, ends: Option<Nanos>) -> Value {
-        let labels = self.labels(alert);
-        let description = (alert.description.as_ref()).map(|it| fill_in(it, &labels, alert.value));
         let annotations = [
             ("summary", Some(alert.summary.clone())),
             ("value", alert.value.map(|it| it.to_string())),
-            ("description", description),
+            ("description", self.description(alert)),
         ];
         let annotations = annotations
             .into_iter()
             .filter_map(|(name, text)| Some((name.to_owned(), text?)));
         json!({
-            "labels": labels,
+            "labels": self.labels(alert),
             "annotations": Labels::from_iter(annotations),
             "startsAt": format_time(alert.began),
             "endsAt": ends.map(format_time),
@@ -76,6 +74,11 @@ impl Wording<'_> {
             .collect()
     }
 
+    fn description(&self, alert: &Alert) -> Option<String> {
+        let template = alert.description.as_ref()?;
+        Some(fill_in(template, &self.labels(alert), alert.value))
+    }
+
     fn line(&self, alert: &Alert) -> String {
         let labels = alert
             .labels
@@ -83,14 +86,17 @@ impl Wording<'_> {
             .map(|(name, value)| format!(" {name}={value}"))
             .join("");
         let what = match alert.ended {
-            None => format!("{}{labels}: {}", alert.rule, alert.summary),
             Some(_) if alert.cause == Cause::Failure => {
                 format!("{}{labels}: no longer fails to be evaluated", alert.rule)
             }
-            Some(_) => format!("{}{labels}", alert.rule),
+            Some(_) if !alert.is_end_explained => format!("{}{labels}", alert.rule),
+            _ => format!("{}{labels}: {}", alert.rule, alert.summary),
         };
+        let description = (self.description(alert))
+            .filter(|it| alert.ended.is_none() && !it.is_empty())
+            .map_or(String::new(), |it| format!("`{}` ", inert(&it)));
         format!(
-            "[{}] `{}` {}{}",
+            "[{}] `{}` {description}{}{}",
             status_of(alert).to_uppercase(),
             inert(&what),
             self.site,

@@ -136,7 +136,12 @@ pub async fn crossings(
             let later = group.changes.split_off(&(read_to + 1));
             for (end, change) in std::mem::replace(&mut group.changes, later) {
                 group.totals.add(change, 1);
+                // An alert by `below` fires on while its group has no value.
+                let may_go_on = definition.below.is_some()
+                    && (group.totals.steps == 0 && without_rows.is_none())
+                    && group.was_met != Some(false);
                 let is_met = group.totals.is_met(trend, without_rows, definition);
+                let is_met = is_met.filter(|it| *it || !may_go_on);
                 if is_met.is_none() || is_met != group.was_met {
                     ends.insert(end);
                 }

@@ -191,20 +191,21 @@ impl Runner<'_> {
                 }
             });
         };
-        if self.read_shared(&ready, end, now, evaluate).await.is_none() {
-            errors.extend(self.searcher.read(&ready, end, evaluate).await);
-        }
+        let shared = self.read_shared(&ready, end, now, evaluate).await;
+        let left = shared.unwrap_or(ready);
+        errors.extend(self.searcher.read(&left, end, evaluate).await);
         errors
     }
 
-    /// As [`Searcher::read`], from the search's coordinator. `None` if this node is to search by itself.
+    /// As [`Searcher::read`], from the search's coordinator. Returns the members for which this node is to search by
+    /// itself, or `None` if that is all of them.
     async fn read_shared<'m>(
         &mut self,
         members: &[&'m Member],
         end: Nanos,
         now: Nanos,
         mut take: impl FnMut(&'m Member, &Reading),
-    ) -> Option<()> {
+    ) -> Option<Vec<&'m Member>> {
         let (sharing, Searcher { shared, quota, .. }) =
             (self.sharing.borrow().clone()?, self.searcher);
         let asked = HashSet::<_>::from_iter(sharing.rules.iter().map(|it| (&it.name, it.revision)));
@@ -225,8 +226,13 @@ impl Runner<'_> {
         let _permit = quota.searches.acquire().await;
         let table = json.and_then(|it| serde_json::from_str(it.get()).ok());
         self.unshared_at = table.is_none().then(Instant::now);
-        self.searcher.give(&table?, members, end, &mut take).await;
-        Some(())
+        let (table, is_shared) = (table?, members[0].rule.of_service.is_some());
+        Some(
+            (self
+                .searcher
+                .give(&table, is_shared, members, end, &mut take))
+            .await,
+        )
     }
 }
 

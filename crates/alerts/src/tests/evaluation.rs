@@ -358,6 +358,7 @@ fn the_groups_of_a_service_that_stays_dead_are_never_forgotten() {
                 value: Some(5.0),
                 is_kept: true,
                 is_kept_without_rows: true,
+                ..Row::default()
             };
             let table = Table {
                 keys: vec![label.into(), "pod".into()],
@@ -511,4 +512,58 @@ async fn a_measure_that_is_too_low_fires_on_while_it_has_no_value() {
     assert_eq!(world.managed(), ["shop"]);
     world.until(330).await;
     assert!(world.managed().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_services_durations_silence_no_rule_that_shares_its_search() {
+    let names = ["a", "b", "c", "d", "e", "f", "g", "search"];
+    let world = World::new(&names.map(|it| (it, -99..900)));
+    for name in names {
+        let query = format!("service:{name} | stats max(duration)");
+        let rule = json!({ "query": query, "above": 5 });
+        world.save(name, rule).await;
+    }
+    let _nodes = ["x", "y"].map(|it| world.start(it));
+    world.at(50, |it| it.has_durations = Some("search")).await;
+    world.until(105).await;
+    let expected = names.map(|it| format!("firing {it}"));
+    assert_eq!(world.heard().into_iter().sorted().collect_vec(), expected);
+    let questions = world.questions.lock();
+    let last = questions
+        .iter()
+        .filter(|it| it.to == ORIGIN + 90 * stratum_model::SECOND);
+    assert!(last.count() <= 3, "the others no longer share a search");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_whose_values_are_all_left_out_fails_its_rule_and_fires_on() {
+    let world = World::new(&[("billing", -99..900), ("search", 100..103)]);
+    world.conditions.lock().has_durations = Some("search");
+    world.save("slow", json!({ "above": 5 })).await;
+    let _node = world.start("a");
+    world.until(200).await;
+    let expected = "firing slow billing, firing StratumRuleFailed, resolved StratumRuleFailed";
+    assert_eq!(world.heard().join(", "), expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mute_is_named_in_the_starts_ends_and_states_that_it_concerns() {
+    let world = World::new(&[("cart", 50..100), ("pay", 150..200)]);
+    world.conditions.lock().muted = Some("cart");
+    world.save("all", json!({ "above": 5 })).await;
+    let of_pay = json!({ "query": "service:pay | stats count()", "above": 50 });
+    world.save("pay", of_pay).await;
+    let _node = world.start("a");
+    world.until(300).await;
+    let muted = "while the logs of cart up to info were muted";
+    let expected = [
+        &format!("[FIRING] `all service=cart: 10 is above 5, over 30s, {muted}`"),
+        &format!("[RESOLVED] `all service=cart: ended {muted}`"),
+        "[FIRING] `all service=pay: 10 is above 5, over 30s`",
+        "[RESOLVED] `all service=pay`",
+    ];
+    assert_eq!(chat(&world), expected);
+    let states = world.statuses().await;
+    assert_eq!(states[0]["muted"][0]["service"], "cart");
+    assert_eq!(states[1]["muted"], json!([]));
 }

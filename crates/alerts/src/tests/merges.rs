@@ -30,6 +30,7 @@ fn table(is_above: bool) -> Table {
         value: Some(is_above.into()),
         is_kept: true,
         is_kept_without_rows: true,
+        ..Row::default()
     };
     Table {
         keys: vec!["service".into()],

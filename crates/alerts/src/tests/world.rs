@@ -70,6 +70,10 @@ pub struct Conditions {
     pub waits_for_spans: bool,
     /// The measure meets only values that are no numbers.
     pub has_texts: bool,
+    /// A search that reads lines of this service leaves out the values of all others.
+    pub has_durations: Option<&'static str>,
+    /// Every answer names a mute of this service.
+    pub muted: Option<&'static str>,
     /// It has no value for a group without rows.
     pub is_ratio: bool,
     /// A search takes so much longer. From 30 on it runs out of time.
@@ -194,6 +198,7 @@ impl Node for TestNode {
                         value: Some(count as f64),
                         is_kept: true,
                         is_kept_without_rows: true,
+                        ..Row::default()
                     });
                 }
             }
@@ -238,9 +243,15 @@ impl Node for TestNode {
             "host" => Some(label_value(&format!("{service}-1"))),
             _ => Some(label_value(service)),
         };
-        let row = |(service, count)| Row {
+        let is_skipped = |service: &str| {
+            conditions
+                .has_durations
+                .is_some_and(|it| it != service && counts.contains_key(it))
+        };
+        let row = |(&service, &count)| Row {
             keys: keys.iter().map(|it| value_of(it, service)).collect(),
-            value: (!conditions.has_texts).then_some(count as f64),
+            value: (!conditions.has_texts && !is_skipped(service)).then_some(count as f64),
+            skipped: if is_skipped(service) { count as u64 } else { 0 },
             is_kept: true,
             is_kept_without_rows: true,
         };
@@ -255,7 +266,13 @@ impl Node for TestNode {
                 true => Trend::Any,
                 false => Trend::Rises,
             },
-            rows: counts.into_iter().map(row).collect(),
+            rows: counts.iter().map(row).collect(),
+            muted: Vec::from_iter(conditions.muted.map(|it| Mute {
+                service: it.into(),
+                level: Some("info".into()),
+                from: format_time(ORIGIN),
+                until: format_time(ORIGIN + DAY),
+            })),
         })
     }
 

@@ -1,6 +1,6 @@
 //! The groups of a search as an alert rule judges them. They are made under the query's meter and deadline.
 
-use stratum_alerts::{Row, Table, label_value};
+use stratum_alerts::{Mute, Row, Table, label_value};
 use stratum_http::failure::Failure;
 use stratum_query::{Interrupt, passing};
 use stratum_search::Cell;
@@ -31,6 +31,13 @@ pub async fn table_for_rules(
         ));
     }
     let snapshot = context.snapshot.map_or(0, |it| it.0);
+    let muted = context.queries.muted().into_iter().map(|it| Mute {
+        service: it.service,
+        level: it.level,
+        from: it.from,
+        until: it.until,
+    });
+    let muted = muted.collect();
     let until = Interrupt::at(context.deadline);
     let convert = move || {
         let tests = stats.text_tests().iter();
@@ -41,12 +48,16 @@ pub async fn table_for_rules(
         let kept = kept_groups(&stats, &columns, &verdicts, &until)?;
         let mut is_kept = vec![false; batch.num_rows()];
         kept.iter().for_each(|&row| is_kept[row] = true);
-        let kept_without_rows = stats.kept_without_rows(&cells, &verdicts, &is_kept);
+        let kept_without_rows = stats.kept_without_rows(&cells, &verdicts);
 
         let (measure_name, measure) = stats.columns().swap_remove(place);
         let is_time = batch.column(measure).data_type().is_temporal();
         let has_rows = row_count.is_none_or(|it| cells[it] != [Cell::Integer(0)]);
-        let listed = (0..is_kept.len()).filter(|&row| has_rows && (minds_silence || is_kept[row]));
+        let skipped = |row| stats.skipped(&cells, &[row])[place].map_or(0, i64::unsigned_abs);
+        // A filter on the measure drops a group whose values were all left out, though that may be the worst.
+        let is_unreadable = |row: usize| cells[measure][row] == Cell::Null && skipped(row) > 0;
+        let is_listed = |&row: &usize| minds_silence || is_kept[row] || is_unreadable(row);
+        let listed = (0..is_kept.len()).filter(|row| has_rows && is_listed(row));
         let rows = listed.map(|row| {
             stratum_memory::checkpoint();
             let key = |column: &Vec<Cell>| match &column[row] {
@@ -58,6 +69,7 @@ pub async fn table_for_rules(
             Row {
                 keys: cells[..keys.len()].iter().map(key).collect(),
                 value: number(&cells[measure][row]).filter(|_| !is_time),
+                skipped: skipped(row),
                 is_kept: is_kept[row],
                 is_kept_without_rows: kept_without_rows[row],
             }
@@ -75,6 +87,7 @@ pub async fn table_for_rules(
             value_without_rows: number(&stats.without_rows()[measure]).filter(|_| is_ever_kept),
             trend: stats.trend(place),
             rows: rows.collect(),
+            muted,
         })
     };
     on_own_thread(convert).await?

@@ -46,31 +46,20 @@ impl Stats {
         self.steps.iter().any(drops)
     }
 
-    /// For each group, whether the steps would keep it if it had no rows. The arguments are those of
-    /// [`Self::finish`], and whether that kept each group.
-    pub fn kept_without_rows(
-        &self,
-        columns: &[Vec<Cell>],
-        verdicts: &[Vec<bool>],
-        is_kept: &[bool],
-    ) -> Vec<bool> {
-        let keys = self.keys.len();
+    /// For each group, whether the steps would keep it if it had no rows. A `limit` hides none. The arguments are
+    /// those of [`Self::finish`].
+    pub fn kept_without_rows(&self, columns: &[Vec<Cell>], verdicts: &[Vec<bool>]) -> Vec<bool> {
+        let (keys, groups) = (self.keys.len(), columns[0].len());
         let measures = self.without_rows().into_iter().skip(keys);
-        let measures = measures.map(|cell| vec![cell; is_kept.len()]);
+        let measures = measures.map(|cell| vec![cell; groups]);
         let emptied = Vec::from_iter(columns[..keys].iter().cloned().chain(measures));
-        let kept = is_kept.iter().filter(|it| **it).count();
         let would_be_kept = |row: usize| {
-            let mut is_least_first = false;
             self.steps.iter().all(|step| match step {
                 GroupStep::Where(test) => test.passes(&emptied, verdicts, row),
-                GroupStep::Sort(order) => {
-                    is_least_first = order[0].column >= keys && !order[0].descending;
-                    true
-                }
-                GroupStep::Limit(limit) => is_kept[row] || is_least_first || kept < *limit,
+                GroupStep::Sort(_) | GroupStep::Limit(_) => true,
             })
         };
-        (0..is_kept.len()).map(would_be_kept).collect()
+        (0..groups).map(would_be_kept).collect()
     }
 }
 
@@ -133,13 +122,11 @@ mod tests {
             ("| where count<5", [true, true]),
             ("| where count<5 | limit 1", [true, true]),
             ("| where count>5", [false, false]),
-            ("| sort -count | limit 1", [false, true]),
+            ("| sort -count | limit 1", [true, true]),
             ("| sort count | limit 1", [true, true]),
         ] {
             let stats = stats(&format!("count() by host {steps}"));
-            let kept = stats.finish(&columns, &[], &Default::default());
-            let is_kept = [0, 1].map(|row| kept.contains(&row));
-            let found = stats.kept_without_rows(&columns, &[], &is_kept);
+            let found = stats.kept_without_rows(&columns, &[]);
             assert_eq!(found, expected, "{steps}");
         }
     }
