@@ -1,6 +1,8 @@
 //! The rules' states as the API shows them. Any node reads them from the bucket, and asks their owners for what
 //! the bucket has not taken.
 
+use std::collections::HashSet;
+
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use object_store::path::Path;
@@ -232,7 +234,10 @@ fn unreadable(name: &str, why: impl ToString, node: &dyn Node) -> RuleStatus {
 
 /// The state `is_current` unless it is of another condition than the rule has now.
 fn status(name: &str, rule: &RuleState, is_current: bool) -> RuleStatus {
-    let firing = Vec::from_iter(rule.firing().map(ShownAlert::from));
+    let has_successor = HashSet::<_>::from_iter(rule.firing().map(Alert::identity));
+    let held = (rule.held()).filter(|it| !has_successor.contains(&it.identity()));
+    let firing = held.chain(rule.firing());
+    let firing = Vec::from_iter(firing.map(|it| ShownAlert::from(&it.notice(None))));
     let pending = Vec::from_iter(rule.pending().map(|it| it.labels.clone()));
     let state = match rule.is_evaluated && is_current {
         _ if rule.failure.is_some() => State::Failing,

@@ -34,6 +34,9 @@ pub struct Alert {
     pub link: String,
     pub began: Nanos,
     pub ended: Option<Nanos>,
+    /// Late rows may yet prolong it, so no receiver is told of its end before this. See `held_ends`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub end_held_until: Option<Nanos>,
     /// The `summary` says why it ended, which was not simply that its group recovered.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_end_explained: bool,
@@ -51,6 +54,12 @@ pub struct Alert {
     /// It was raised in this copy. Of any other, a receiver may have the start without a receipt to show it.
     #[serde(skip)]
     pub is_own: bool,
+    /// Its last window met the condition only once that had gained rows.
+    #[serde(skip)]
+    pub is_late: bool,
+    /// Ever since it was raised, the window before its wait for `for` has had rows that are yet to be evaluated.
+    #[serde(skip)]
+    pub is_start_open: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
@@ -154,13 +163,18 @@ impl Alert {
         (self.cause, &self.labels, self.began)
     }
 
-    /// `None` while it fires.
+    /// As far as the receivers and the API are to know.
+    pub fn fires(&self) -> bool {
+        self.ended.is_none() || self.end_held_until.is_some()
+    }
+
+    /// `None` until it has an end.
     pub fn as_past(&self) -> Option<PastFiring> {
         Some(PastFiring {
             group: self.group,
             began: self.began,
             ended: self.ended?,
-            ended_by: self.ended_by,
+            ended_by: if self.fires() { 0 } else { self.ended_by },
             labels: group_of(&self.labels),
         })
     }

@@ -27,8 +27,10 @@ impl State {
         let Self {
             rules, receivers, ..
         } = self;
-        let is_refused =
-            |alert: &Alert| (receivers.keys()).all(|it| away.contains(it) || !alert.is_owed_to(it));
+        let is_refused = |alert: &Alert| {
+            !alert.fires()
+                && (receivers.keys()).all(|it| away.contains(it) || !alert.is_owed_to(it))
+        };
         let is_repeat = |alert: &Alert| {
             receivers.keys().any(|it| alert.is_repeated_to(it))
                 && !receivers.keys().any(|it| alert.is_owed_to(it))

@@ -39,6 +39,7 @@ impl RuleState {
     /// Its condition has been edited. Only the windows that have had no result stay open, and the newest.
     fn close_past(&mut self, rule: &Rule, now: Nanos) {
         let every = rule.every();
+        self.release_ends(|_| true);
         // Its windows may now end at other times.
         for it in std::mem::take(&mut self.deferred).ranges() {
             let first = rule.last_end(it.start - 1) + every;
@@ -56,6 +57,9 @@ impl RuleState {
 
     /// Gives it the rule's own labels. To a receiver, other labels make another alert.
     pub fn relabel(&mut self, own: &Labels, now: Nanos) {
+        if self.labels != *own {
+            self.release_ends(|_| true);
+        }
         self.labels.clone_from(own);
         let conditions = (self.series.iter_mut())
             .filter_map(|it| Some((it.firing.as_mut()?, labels_of(own, &it.labels))));
@@ -74,6 +78,7 @@ impl RuleState {
 
     /// Ends its alerts, and forgets its groups.
     pub fn delete(&mut self, now: Nanos) {
+        self.release_ends(|_| true);
         self.withdraw(self.firing().cloned().collect(), now);
         *self = Self {
             // A deletion is a revision too.

@@ -66,6 +66,7 @@ impl RuleState {
             .min(REPEATED_BYTES_MAX / (repeated + rule.link_with(&definition.filters, at).len()));
         let mut room = firing_max.saturating_sub(all.iter().flat_map(|it| &it.0.firing).count());
         let mut is_crowded = false;
+        let is_repeat = at == self.evaluated && self.is_evaluated;
         let unreadable = reading.rows.iter().filter(|it| it.is_unreadable());
         let mut hides_values = unreadable.clone().any(|it| it.is_kept);
         let unreadable = HashSet::<_>::from_iter(unreadable.map(|it| reading.labels(it)));
@@ -112,6 +113,8 @@ impl RuleState {
             let is_due = series
                 .breached
                 .is_some_and(|since| at - since >= definition.hold.0);
+            let may_have_begun_earlier =
+                (series.breached).is_some_and(|it| self.dirty.contains(it - rule.every()));
             let muted = || while_muted(rule, reading.table, &series.labels);
             let summary =
                 summary.map(|it| muted().into_iter().fold(it, |it, why| it + ", " + &why));
@@ -127,18 +130,29 @@ impl RuleState {
                     } else if let Some(why) = muted() {
                         alert.explain_end(format!("ended {why}"));
                     }
-                    self.end(alert, at);
+                    if alert.is_late && at > self.evaluated && !is_forgotten {
+                        let held = self.with_held_end(rule, alert, at, at + definition.delay());
+                        self.ended.push(held);
+                    } else {
+                        self.end(alert, at);
+                    }
                 }
                 (Some(summary), Some(mut alert)) => {
                     alert.update(value, summary);
                     alert.measured = Some(rule.window_ending(at));
+                    alert.is_late &= is_repeat;
+                    alert.is_start_open &= may_have_begun_earlier;
                     series.firing = Some(alert);
                 }
                 (Some(_), None) if !is_due || self.is_closed_to(&series, at) => {}
                 (Some(_), None) if room == 0 => is_crowded = true,
                 (Some(summary), None) => {
                     let (group, is_silent) = (&series.labels, series.silent.is_some());
-                    let alert = Alert::of_condition(rule, group, is_silent, value, summary, at);
+                    let alert = Alert {
+                        is_late: is_repeat,
+                        is_start_open: may_have_begun_earlier,
+                        ..Alert::of_condition(rule, group, is_silent, value, summary, at)
+                    };
                     series.firing = memory
                         .try_grow(COPIES_OF_AN_ALERT * alert.bytes())
                         .then_some(alert);
@@ -157,6 +171,8 @@ impl RuleState {
                 }
             }
         }
+        let held = self.take_held();
+        self.join_held(held);
         (self.lapsed).drain(..self.lapsed.len().saturating_sub(LAPSED_MAX));
         let failure = if is_crowded {
             Some(format!(
@@ -313,7 +329,7 @@ pub fn is_inconclusive(
     has_fired: bool,
 ) -> bool {
     let (above, below) = (rule.definition.above, rule.definition.below);
-    let is_above = above.is_some() && value > above;
+    let is_above = rule.is_above(value);
     match reading.loss {
         None => false,
         Some(Loss::BeforeEvaluation) => !is_above,

@@ -65,7 +65,7 @@ impl RuleState {
             announced.reverse();
         }
         let ([by_ahead, by_behind], changes) = (announced, self.changes);
-        for alert in &mut self.ended {
+        for alert in self.ended.iter_mut().filter(|it| !it.fires()) {
             self.changes += u64::from(by_behind.vouch_for(alert));
         }
         if was_behind {
@@ -127,14 +127,13 @@ impl RuleState {
             it.ended > self.settled.max(self.forgotten) && (was_own || !self.past.contains(it))
         });
         let resolved = HashSet::<_>::from_iter(ends.map(|it| it.group));
-        let firing = behind
-            .firing()
+        let firing = (behind.held().chain(behind.firing()))
             .map(|it| (it.identity(), it))
             .collect::<HashMap<_, _>>();
         let mut is_resent = false;
         for alert in self
             .alerts_mut()
-            .filter(|it| it.ended.is_none() && resolved.contains(&it.group))
+            .filter(|it| it.fires() && resolved.contains(&it.group))
         {
             let twin = firing.get(&alert.identity()).copied();
             let before = alert.receipts.len();
@@ -151,7 +150,7 @@ impl RuleState {
     /// This node sends each end once, though it has now taken over a copy in which that is still owed.
     fn keep_own_receipts(&mut self, own: &Self, receivers: &[String]) {
         let pending = HashMap::<_, _>::from_iter(own.ended.iter().map(|it| (it.as_past(), it)));
-        for alert in &mut self.ended {
+        for alert in self.ended.iter_mut().filter(|it| !it.fires()) {
             let end = alert.as_past().filter(|it| own.past.contains(it));
             let has_end = |it: &&String| {
                 end.is_some() && pending.get(&end).is_none_or(|own| !own.is_owed_to(it))
@@ -223,9 +222,10 @@ impl RuleState {
 
     /// The owner of a copy that is `behind` may have sent the start of an alert that both have after this one did.
     fn note_later_starts(&mut self, behind: &Self, now: Nanos) {
-        let twins = HashMap::<_, _>::from_iter(behind.firing().map(|it| (it.identity(), it)));
+        let twins = behind.held().chain(behind.firing());
+        let twins = HashMap::<_, _>::from_iter(twins.map(|it| (it.identity(), it)));
         let mut is_later = false;
-        for alert in self.alerts_mut().filter(|it| it.ended.is_none()) {
+        for alert in self.alerts_mut().filter(|it| it.fires()) {
             let twin = twins.get(&alert.identity()).copied();
             let Some(twin) = twin.filter(|it| !it.is_unsent) else {
                 continue;
@@ -282,10 +282,20 @@ impl RuleState {
             breaches.get(&alert.identity()) > Some(&self.end_of(alert, behind))
                 && !(self.past_of(alert.group)).any(|it| it.ended_by != 0 && is_own(it))
         };
+        let lasting = HashSet::<_>::from_iter(self.held().map(Alert::key));
+        // This copy has released the very end that the other still holds, or a later one.
+        let is_released = |alert: &Alert| {
+            (self.past_of(alert.group)).any(|it| {
+                (it.began, it.ended_by) == (alert.began, alert.ended_by)
+                    && Some(it.ended) >= alert.ended
+            })
+        };
         let others = behind.alerts().filter(|alert| {
             match (alert.as_past(), firing.get(&alert.identity())) {
+                _ if lasting.contains(&alert.key()) => false,
                 (None, successor) => successor.is_none() || is_separate(alert),
                 (Some(_), Some(&began)) if began == alert.began => false,
+                (Some(_), _) if alert.fires() => was_own || !is_released(alert),
                 (end, _) if held.contains(&(alert.key(), end)) => false,
                 // Another's end is taken only once, or two owners would hand it back and forth for ever.
                 (Some(end), _) => was_own || !self.past.contains(&end),
@@ -299,6 +309,7 @@ impl RuleState {
                     Cause::Failure => now,
                 }));
             }
+            alert.end_held_until = None;
             announced.vouch_for(&mut alert);
             self.keep_ended(alert);
         }

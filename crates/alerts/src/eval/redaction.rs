@@ -23,6 +23,8 @@ impl RuleState {
         if self.erased.is_empty() {
             return;
         }
+        let erased = self.erased.clone();
+        self.release_ends(|it| erased.get(&it.group) >= Some(&it.began));
         for mut alert in std::mem::take(&mut self.ended) {
             if self.erased.get(&alert.group) >= Some(&alert.began) {
                 (alert.link, alert.description) = ("/alerts".into(), None);

@@ -6,8 +6,9 @@
 //! 1. [`RuleState::note_rows`] marks the windows that have gained rows.
 //! 2. Each is searched again, and [`RuleState::has_news`] compares it with what has fired. Mostly it has no news.
 //! 3. Otherwise a [`Replay`] evaluates the open windows around it on an empty state, since `for` depends on them.
-//!    The rule's state takes over each alert of the replay that overlaps none of the same group.
 //!    A deferred window's first result also needs the closed windows before it, in which no alert may begin.
+//! 4. The rule's state takes over each alert of the replay that is news: it touches none of the same group, or goes on
+//!    for a whole window after an end that was sent. The end of a group's latest is among the `held_ends`.
 
 use std::collections::{HashMap, HashSet};
 
@@ -15,8 +16,9 @@ use itertools::Itertools;
 use stratum_model::{Nanos, TimeRange};
 
 use super::{
-    alert::Alert,
+    alert::{Alert, Cause},
     evaluate::{breach_of_row, is_inconclusive, is_watched},
+    held_ends::HeldEnds,
     labels::{borrowed, group_of},
     memory::Reservation,
     reading::{Loss, Reading},
@@ -35,6 +37,16 @@ pub struct Replay {
     /// Those of the `needed` that only show how long a group has waited for `for`.
     closed: Windows,
     pub state: RuleState,
+}
+
+/// One alert of a replay.
+struct LateAlert {
+    alert: Alert,
+    ended: Nanos,
+    /// It goes on from one that was cut at an end that was sent.
+    was_cut: bool,
+    /// The start of its group's alert that fires now, and whether that [`Alert::is_start_open`].
+    firing: Option<(Nanos, bool)>,
 }
 
 impl Replay {
@@ -94,7 +106,7 @@ impl Replay {
     }
 
     /// Decides what follows the window that ends at `end`, and after a run of windows gives `live` its news.
-    pub fn advance(&mut self, rule: &Rule, live: &mut RuleState, end: Nanos) {
+    pub fn advance(&mut self, rule: &Rule, live: &mut RuleState, end: Nanos, now: Nanos) {
         let next = end + rule.every();
         if end >= live.evaluated {
             self.needed = Windows::default();
@@ -103,12 +115,24 @@ impl Replay {
             self.needed.insert(next..next + rule.every());
         }
         if !self.needed.contains(next) {
-            self.hand_over(rule, live, end);
+            return self.hand_over(rule, live, end, now);
+        }
+        // What follows an end that was sent may need an alert of its own, so it is raised again there.
+        let was_resolved = |alert: &mut Alert| {
+            (live.past_of(alert.group))
+                .any(|it| it.ended_by != 0 && (end + 1..=next).contains(&it.ended))
+        };
+        let series = self.state.series.iter_mut();
+        for alert in series
+            .filter_map(|it| it.firing.take_if(was_resolved))
+            .collect_vec()
+        {
+            self.state.end(alert, next);
         }
     }
 
     /// Leaves a window that cannot be read to a later replay.
-    pub fn pass_over(&mut self, rule: &Rule, live: &mut RuleState, end: Nanos) {
+    pub fn pass_over(&mut self, rule: &Rule, live: &mut RuleState, end: Nanos, now: Nanos) {
         let ends = end..end + rule.every();
         self.needed.remove(ends.clone());
         // A closed one is read again only for the deferred windows after it, so those stay marked.
@@ -118,13 +142,13 @@ impl Replay {
             0
         };
         self.news.remove(end..ends.end + wait);
-        self.hand_over(rule, live, end - rule.every());
+        self.hand_over(rule, live, end - rule.every(), now);
         live.dirty.insert(ends);
     }
 
     /// Gives the `live` state what a run of windows up to `end` has shown, and starts afresh.
-    fn hand_over(&mut self, rule: &Rule, live: &mut RuleState, end: Nanos) {
-        live.adopt(rule, std::mem::take(&mut self.state), end);
+    fn hand_over(&mut self, rule: &Rule, live: &mut RuleState, end: Nanos, now: Nanos) {
+        live.adopt(rule, std::mem::take(&mut self.state), end, now);
         for done in self.news.ends(rule.every()).take_while(|it| *it <= end) {
             live.finish_window(rule, done);
         }
@@ -170,6 +194,7 @@ impl RuleState {
 
     /// Takes in the search of one of the [`Self::past_windows`]. Returns whether that is to be replayed.
     pub fn needs_replay(&mut self, rule: &Rule, reading: &Reading, end: Nanos, now: Nanos) -> bool {
+        self.shorten_waits(rule, reading, end);
         if self.has_news(rule, reading, end) {
             if self.may_replay(end) {
                 return true;
@@ -179,6 +204,29 @@ impl RuleState {
         }
         self.finish_window(rule, end);
         false
+    }
+
+    /// A group that is healthy in a past window has met the condition only since the next one.
+    fn shorten_waits(&mut self, rule: &Rule, reading: &Reading, end: Nanos) {
+        let has_waited =
+            |it: &Series| it.firing.is_none() && it.breached.is_some_and(|it| it <= end);
+        if end >= self.evaluated || !self.series.iter().any(has_waited) {
+            return;
+        }
+        let healthy = reading.rows.iter().filter(|row| {
+            row.value.is_some()
+                && breach_of_row(rule, reading, row).is_none()
+                && !is_inconclusive(rule, reading, row.value, true)
+        });
+        let healthy = HashSet::<_>::from_iter(healthy.map(|it| reading.labels(it)));
+        let has_data = reading.rows.iter().any(|it| it.value.is_some());
+        for series in self.series.iter_mut().filter(|it| has_waited(it)) {
+            // Such a one waits for the silence of all groups.
+            let is_of_all = series.labels.is_empty() && series.seen == 0 && reading.is_grouped();
+            if healthy.contains(&borrowed(&series.labels)) || is_of_all && has_data {
+                series.breached = Some(end + rule.every());
+            }
+        }
     }
 
     /// It stays marked if it has gained rows again since its search began.
@@ -226,7 +274,7 @@ impl RuleState {
     }
 
     /// Takes what is news from the state of a replay whose last window ended at `end`.
-    fn adopt(&mut self, rule: &Rule, replayed: Self, end: Nanos) {
+    fn adopt(&mut self, rule: &Rule, replayed: Self, end: Nanos, now: Nanos) {
         let places =
             HashMap::<_, _>::from_iter(self.series.iter().map(|it| group_of(&it.labels)).zip(0..));
         let (mut alerts, is_current) = (replayed.ended, end == self.evaluated);
@@ -239,12 +287,11 @@ impl RuleState {
                 .firing
                 .take_if(|_| is_current)
                 .filter(|_| !is_blocked);
-            self.past
-                .extend(current.and_then(|it| it.notice(Some(end)).as_past()));
-            let over = series.firing.take();
-            alerts.extend(over.map(|it| Alert {
-                ended: Some(end + rule.every()),
-                ..it
+            let over = series.firing.take().map(|it| (it, end + rule.every()));
+            let ends = current.map(|it| (it, end)).into_iter().chain(over);
+            alerts.extend(ends.map(|(alert, end)| Alert {
+                ended: Some(end),
+                ..alert
             }));
             let breached = series.breached.filter(|_| is_current && !is_blocked);
             match place.map(|&it| &mut self.series[it]) {
@@ -255,20 +302,90 @@ impl RuleState {
                 None => {}
             }
         }
+        let ends = HashSet::<_>::from_iter(alerts.iter().map(|it| (it.group, it.ended)));
+        let mut held = self.take_held();
         for alert in alerts.into_iter().chain(replayed.failure) {
-            let ended = alert.ended.unwrap_or(end);
             let series = places.get(&alert.group).map(|&it| &self.series[it].firing);
-            let firing = series
-                .unwrap_or(&self.failure)
-                .as_ref()
-                .filter(|it| it.group == alert.group);
-            let is_known = firing.is_some_and(|it| it.began <= ended)
-                || (self.past_of(alert.group))
-                    .any(|it| it.began <= ended && alert.began < it.ended.max(it.began + 1));
-            match is_known {
-                true => self.past.extend(alert.as_past()),
-                false => self.end(alert, ended),
-            }
+            let firing = series.unwrap_or(&self.failure).as_ref();
+            let firing = firing.filter(|it| it.group == alert.group);
+            let late = LateAlert {
+                ended: alert.ended.unwrap_or(end),
+                was_cut: ends.contains(&(alert.group, Some(alert.began))),
+                firing: firing.map(|it| (it.began, it.is_start_open)),
+                alert,
+            };
+            self.adopt_alert(rule, late, &mut held, now);
         }
+        self.join_held(held);
+    }
+
+    fn adopt_alert(&mut self, rule: &Rule, late: LateAlert, held: &mut HeldEnds, now: Nanos) {
+        let (group, began, ended) = (late.alert.group, late.alert.began, late.ended);
+        let is_of_condition = late.alert.cause == Cause::Condition;
+        let own = held.get(&group);
+        if own.is_some_and(|it| it.began <= ended && Some(began) <= it.ended) {
+            let mut own = held.remove(&group).expect("it was just found");
+            if began < own.began {
+                self.past.extend(late.alert.as_past());
+            }
+            if own.ended < Some(ended) {
+                let Alert {
+                    value,
+                    summary,
+                    measured,
+                    is_end_explained,
+                    ..
+                } = late.alert;
+                own.update(value, summary);
+                (own.measured, own.is_end_explained) = (measured, is_end_explained);
+                own = self.with_held_end(rule, own, ended, now);
+            }
+            held.insert(group, own);
+            return;
+        }
+        let is_touched = self
+            .past_of(group)
+            .any(|it| it.began <= ended && began < it.ended.max(it.began + 1));
+        let is_new = match is_of_condition {
+            true => {
+                began < ended
+                    && (!(is_touched || late.was_cut) || self.outlasts_its_end(rule, &late))
+            }
+            false => !is_touched,
+        };
+        let reached = late.firing.filter(|it| it.0 <= ended);
+        let may_move_start = reached.is_some_and(|(start, is_open)| is_open && began < start);
+        let is_latest = late.firing.is_none() && self.past_of(group).all(|it| it.began < ended);
+        if !is_new || reached.is_some() && !may_move_start {
+            self.past.extend(late.alert.as_past());
+        } else if is_of_condition && (is_latest || may_move_start) {
+            let alert = self.with_held_end(rule, late.alert, ended, now);
+            if let Some(earlier) = held.insert(group, alert) {
+                self.release(earlier);
+            }
+        } else {
+            self.end(late.alert, ended);
+        }
+    }
+
+    /// Whether it prolongs an alert whose end was sent, up to a window that lies wholly after that end.
+    fn outlasts_its_end(&self, rule: &Rule, late: &LateAlert) -> bool {
+        let past = || {
+            self.past_of(late.alert.group)
+                .filter(|it| it.began <= late.ended)
+        };
+        let Some(sent) = past()
+            .filter(|it| it.ended_by != 0)
+            .map(|it| it.ended)
+            .max()
+        else {
+            return false;
+        };
+        let prolonged = past().fold(sent, |end, it| match it.began <= end {
+            true => end.max(it.ended),
+            false => end,
+        });
+        (sent..=prolonged).contains(&late.alert.began)
+            && late.ended - rule.every() >= sent + rule.definition.window.0
     }
 }

@@ -142,6 +142,10 @@ impl Rule {
         self.definition.no_data || self.definition.below.is_some()
     }
 
+    pub fn is_above(&self, value: Option<f64>) -> bool {
+        (value.zip(self.definition.above)).is_some_and(|(value, limit)| value > limit)
+    }
+
     pub fn may_read(&self, services: &ServiceRange) -> bool {
         self.selector.may_match_among(services)
     }

@@ -13,6 +13,7 @@ use stratum_saved::Labels;
 use super::{
     alert::{Alert, Durability, PastFiring},
     labels::bytes_of,
+    retries::RetryWait,
     rule::Rule,
     table::Mute,
     windows::Windows,
@@ -134,6 +135,8 @@ pub struct RuleState {
     /// When the searches began to fail, and how many failed other than in an outage.
     #[serde(skip)]
     pub failing: Option<(Nanos, u32)>,
+    #[serde(skip)]
+    pub retries: RetryWait,
     /// The `failure` is what this node made of the last window, so evaluating that again would not end it.
     #[serde(skip)]
     pub is_failure_confirmed: bool,

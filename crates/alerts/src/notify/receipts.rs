@@ -27,11 +27,11 @@ const MOMENT: Nanos = 2 * SECOND;
 
 /// A webhook hears each start and each end once.
 pub fn owed_to_webhook(rule: &RuleState, receiver: &str) -> Vec<Alert> {
-    let heard = rule.firing().filter(|it| it.receipt(receiver).is_some());
+    let heard = (rule.alerts()).filter(|it| it.fires() && it.receipt(receiver).is_some());
     let heard = HashSet::<_>::from_iter(heard.map(Alert::identity));
     let owed = rule.alerts().map(|alert| {
         let receipt = alert.receipt(receiver);
-        let owes_end = alert.ended.is_some()
+        let owes_end = !alert.fires()
             && receipt.is_none_or(|it| !it.has_end)
             && !heard.contains(&alert.identity());
         (alert, receipt.is_none(), owes_end)
@@ -82,7 +82,7 @@ pub fn owed_to_alertmanager(
         .filter(|it| it.receipt(receiver).is_none_or(|it| !it.has_end));
     let (live, over): (Vec<_>, Vec<_>) = unended.partition(|alert| {
         let held_until = alert.receipt(receiver).and_then(|it| it.held_until);
-        held_until.is_none_or(|it| now < it)
+        alert.fires() || held_until.is_none_or(|it| now < it)
     });
     let identities = HashSet::<_>::from_iter(live.iter().map(|it| it.identity()));
     let is_behind = rule.is_behind(now, MOMENT);
@@ -108,7 +108,9 @@ pub fn owed_to_alertmanager(
     // The end of a later alert of the same identity will do for these.
     let is_superseded = |alert: &Alert| {
         let held_until = alert.receipt(receiver).and_then(|it| it.held_until);
-        held_until.is_some_and(|it| it <= now) && identities.contains(&alert.identity())
+        !alert.fires()
+            && held_until.is_some_and(|it| it <= now)
+            && identities.contains(&alert.identity())
     };
     for place in rule.ended.iter().positions(is_superseded).collect_vec() {
         let receipt = rule.ended[place].confirm(receiver, now);
@@ -127,7 +129,7 @@ pub fn confirm(rule: &mut RuleState, receiver: &Receiver, sent: &[Alert], now: N
         let [has_start, is_whole] =
             [None, alert.ended].map(|it| notices.contains(&(alert.key(), it)));
         let is_resolved = matches!(last_words.get(&alert.identity()), Some(Some(_)));
-        if alert.ended.is_none() && is_resolved {
+        if alert.fires() && is_resolved {
             alert.receipts.retain(|it| it.receiver != receiver);
         } else if has_start || is_whole {
             let has_end = is_whole && alert.ended.is_some();

@@ -1,15 +1,9 @@
-//! Finds the windows that have gained rows, and runs the searches that a `replay` of past windows needs.
+//! Searches the windows that have gained rows or were deferred, and those around them that a `replay` needs.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, HashMap},
-    sync::Arc,
-    time::Duration,
-};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use itertools::Itertools;
-use stratum_model::{Nanos, Signal, TimeRange};
-use stratum_search::reach;
+use stratum_model::Nanos;
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -17,8 +11,8 @@ use tokio::{
 
 use super::searcher::Searcher;
 use crate::{
-    eval::{memory::Reservation, reading::Reading, replay::Replay, rule::Rule},
-    node::{Arrivals, Node, SearchError},
+    eval::{memory::Reservation, reading::Reading, replay::Replay},
+    node::SearchError,
     store::shard::Member,
 };
 
@@ -30,40 +24,6 @@ const PAUSE_MAX: Duration = Duration::from_secs(30);
 /// By the rule's name.
 type Replays<'m> = BTreeMap<&'m str, (&'m Member, Replay)>;
 
-/// Notes the windows that have gained rows since each rule's state last looked.
-pub fn note_arrivals<'m>(node: &dyn Node, members: impl Iterator<Item = &'m Member>) {
-    let mut by_snapshot = HashMap::new();
-    for member in members {
-        member.with(|state, _| {
-            let arrivals = by_snapshot.entry(state.snapshot);
-            let arrivals =
-                arrivals.or_insert_with(|| node.arrivals(state.snapshot).zip(node.now()));
-            let (rule, (arrivals, now)) = (&member.rule, arrivals.as_ref()?);
-            for times in affected(rule, arrivals) {
-                state.note_rows(rule, times, *now);
-            }
-            state.snapshot.replace(arrivals.snapshot)
-        });
-    }
-}
-
-/// The times of the rows that the `arrivals` may have added to the matches of a rule.
-fn affected(rule: &Rule, arrivals: &Arrivals) -> Vec<TimeRange> {
-    let Some(times) = &arrivals.times else {
-        return vec![TimeRange::ALL];
-    };
-    let of = |signal| {
-        times
-            .get(&(rule.tenant.clone(), signal))
-            .into_iter()
-            .flatten()
-            .copied()
-    };
-    // A span can change which rows of its trace match, wherever a search of those would look for it.
-    let related = of(Signal::Spans).filter(|_| rule.has_relations).map(reach);
-    of(rule.definition.signal.into()).chain(related).collect()
-}
-
 /// Runs until it is dropped.
 pub async fn keep_replaying(searcher: &Searcher, members: watch::Receiver<Arc<[Member]>>) {
     let (mut pause, mut last_failed) = (PAUSE_MIN, Nanos::MAX);
@@ -71,9 +31,16 @@ pub async fn keep_replaying(searcher: &Searcher, members: watch::Receiver<Arc<[M
         sleep(pause).await;
         let members = members.borrow().clone();
         let _permit = searcher.quota.passes.acquire().await;
-        let started = Instant::now();
+        let (started, now) = (Instant::now(), searcher.context.node.now());
         let replays = find_news(searcher, &members, &mut last_failed).await;
         replay(searcher, replays).await;
+        for (member, now) in members.iter().cartesian_product(now) {
+            member.with(|state, _| {
+                if state.failing.is_none() {
+                    state.release_due_ends(&member.rule, now);
+                }
+            });
+        }
         pause = (3 * started.elapsed()).clamp(PAUSE_MIN, PAUSE_MAX);
     }
 }
@@ -137,12 +104,13 @@ async fn replay(searcher: &Searcher, mut replays: Replays<'_>) {
             .values()
             .filter(|it| it.1.next_window() == Some(end));
         let members = Vec::from_iter(due.map(|it| it.0));
+        let now = || searcher.context.node.now().unwrap_or(end);
         let evaluate = |member: &Member, reading: &Reading| {
             let rule = &member.rule;
             let (_, replay) = replays.get_mut(&*rule.name).expect("it was asked for");
             replay.evaluate(rule, reading, end, memory);
             let advanced = member.with(|live, memory| {
-                replay.advance(rule, live, end);
+                replay.advance(rule, live, end, now());
                 if end == live.evaluated {
                     live.evaluate(rule, reading, end, memory);
                 }
@@ -163,7 +131,7 @@ async fn replay(searcher: &Searcher, mut replays: Replays<'_>) {
             if error.is_passing() || is_overload {
                 return;
             }
-            let passed = member.with(|live, _| replay.pass_over(rule, live, end));
+            let passed = member.with(|live, _| replay.pass_over(rule, live, end, now()));
             passed.unwrap_or_else(|| _ = replays.remove(&*rule.name));
         }
     }

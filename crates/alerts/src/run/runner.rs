@@ -7,7 +7,7 @@ use std::{
 };
 
 use itertools::Itertools;
-use stratum_model::{MINUTE, Nanos};
+use stratum_model::{MINUTE, Nanos, nanos};
 use tokio::{
     sync::watch,
     time::{Instant, timeout},
@@ -34,7 +34,7 @@ const UNSHARED_TIME: Duration = Duration::from_mins(5);
 
 struct Runner<'s> {
     searcher: &'s Searcher,
-    /// By name, the rules whose last search failed.
+    /// By name, the rules whose last search failed, or that wait for senders to retry.
     retry_at: HashMap<String, Instant>,
     lag: Lag,
     sharing: watch::Receiver<Option<Arc<Sharing>>>,
@@ -176,13 +176,19 @@ impl Runner<'_> {
                 false => _ = repeated.insert(&member.rule.name),
             });
         }
-        let evaluate = |member: &Member, reading: &Reading| {
+        let (context, mut waiting) = (&self.searcher.context, Vec::new());
+        let mut evaluate = |member: &'m Member, reading: &Reading| {
+            let present = context.node.now().unwrap_or(now);
+            let times = [present - nanos(context.started.elapsed()), present];
             member.with(|state, memory| {
                 state.snapshot = state.snapshot.min(Some(reading.table.snapshot));
                 // A merge may have brought this window's result meanwhile, from rows that this search lacks.
                 if (end - member.rule.every()..end).contains(&state.evaluated)
                     || end == state.evaluated && repeated.contains(&member.rule.name)
                 {
+                    if state.awaits_retries(&member.rule, reading, end, times) {
+                        return waiting.push(member);
+                    }
                     if state.failure.as_ref().is_some_and(|it| it.is_of_outage) {
                         state.end_failure(now);
                     }
@@ -191,10 +197,30 @@ impl Runner<'_> {
                 }
             });
         };
-        let shared = self.read_shared(&ready, end, now, evaluate).await;
+        let shared = self.read_shared(&ready, end, now, &mut evaluate).await;
         let left = shared.unwrap_or(ready);
         errors.extend(self.searcher.read(&left, end, evaluate).await);
+        self.wait_for_retries(&waiting, end, now).await;
         errors
+    }
+
+    /// Has the `members` search the window that ends at `end` again soon, or at once if the newest pages anyway.
+    async fn wait_for_retries(&mut self, members: &[&Member], end: Nanos, now: Nanos) {
+        let Some(newest) = members.first().map(|it| it.rule.last_due(now)) else {
+            return;
+        };
+        let mut with_above = members.to_vec();
+        with_above.retain(|it| it.rule.definition.above.is_some() && end < newest);
+        let look = |member: &Member, reading: &Reading| {
+            member.with(|state, _| state.stop_waiting_if_above(&member.rule, reading, now));
+        };
+        self.searcher.read(&with_above, newest, look).await;
+        for member in members {
+            let left = member.with(|state, _| state.retries.until - now);
+            let pause = Duration::from_nanos(left.unwrap_or(0).max(0).unsigned_abs());
+            let at = Instant::now() + pause.min(RETRY_PAUSE);
+            self.retry_at.insert(member.rule.name.clone(), at);
+        }
     }
 
     /// As [`Searcher::read`], from the search's coordinator. Returns the members for which this node is to search by

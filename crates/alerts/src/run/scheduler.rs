@@ -18,12 +18,12 @@ use stratum_model::{Nanos, Tenant};
 use stratum_saved::Library;
 use tokio::{
     sync::{Notify, watch},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::{
-    late::note_arrivals,
+    arrivals::note_arrivals,
     runner,
     searcher::Searcher,
     sharing::{SharedSearches, Sharing},
@@ -129,6 +129,7 @@ pub async fn run(
         library,
         receivers: notifier.keys(),
         look_again,
+        started: Instant::now(),
     });
     let shared = Arc::new(SharedSearches::new(node.clone(), bytes_max / 4));
     control.shared.get_or_init(|| Arc::downgrade(&shared));

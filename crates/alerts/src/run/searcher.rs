@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::TryFutureExt;
 use stratum_model::{Nanos, Signal};
 
-use super::{many_groups::Answer, sharing::SharedSearches};
+use super::{arrivals::note_arrivals, many_groups::Answer, sharing::SharedSearches};
 use crate::{
     eval::{
         loss::{Removals, Searched},
@@ -75,6 +75,8 @@ impl Searcher {
         take: &mut impl FnMut(&'m Member, &Reading),
     ) -> Vec<&'m Member> {
         let (node, first) = (&self.context.node, members[0]);
+        // An alert that is raised now must know whether the window before it has gained rows too.
+        note_arrivals(&**node, members.iter().copied());
         let readings = Readings::new(table, &first.rule);
         let (tenant, signal) = (&first.rule.tenant, first.rule.definition.signal.into());
         let removals = |signal| Removals {

@@ -41,6 +41,8 @@ pub struct Context {
     pub receivers: Vec<String>,
     /// Asks the scheduler to list the rules soon.
     pub look_again: Arc<Notify>,
+    /// When this node began to evaluate rules.
+    pub started: Instant,
 }
 
 pub struct Shard {
@@ -359,7 +361,7 @@ impl Held {
             rules.retain(|_, rule| {
                 rule.provisional_after.take_if(|_| is_whole);
                 rule.redact(&receivers);
-                rule.ended.retain(|it| !is_delivered(it));
+                rule.ended.retain(|it| it.fires() || !is_delivered(it));
                 rule.ended.shrink_to(2 * rule.ended.len());
                 !(rule.is_deleted && rule.alerts().next().is_none())
             });

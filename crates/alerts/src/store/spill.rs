@@ -118,10 +118,10 @@ fn key_of(alert: &Alert) -> (&str, (Cause, &Labels, Nanos), Option<Nanos>) {
 /// The content of each new object.
 fn oldest(state: &State, receiver: &str, now: Nanos) -> Vec<State> {
     let unheard = state.rules.values().flat_map(|rule| {
-        let unheard = rule
-            .ended
-            .iter()
-            .filter(|it| it.receipt(receiver).is_none() && it.durability == Durability::Written);
+        let unheard =
+            rule.ended.iter().filter(|it| !it.fires()).filter(|it| {
+                it.receipt(receiver).is_none() && it.durability == Durability::Written
+            });
         unheard.dropping_back(1).map(move |it| (rule, it))
     });
     let mut parts = Vec::new();

@@ -145,7 +145,7 @@ fn late_rows_of_the_newest_window_fire_though_a_rival_has_raised_a_later_alert()
                 end,
                 memory,
             );
-            replay.advance(&edited, live, end);
+            replay.advance(&edited, live, end, end);
         }
         let table = table(next == 4);
         live.evaluate(

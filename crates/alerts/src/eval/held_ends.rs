@@ -1,0 +1,127 @@
+//! Holds back the end of an alert that late rows have shown, since more of them may prolong it.
+//!
+//! If a group's rows steadily come late, its newest windows always look healthy. So its latest late alert is among the
+//! `ended` with the end that is known so far, but [`Alert::fires`] on for the receivers and the API. Then either
+//!
+//! - a replay prolongs it, which renews the hold,
+//! - it reaches an alert that fires in the newest window, and the two become one,
+//! - or its end is released, with its true date: nothing has prolonged it for a while, a separate alert has begun, or
+//!   the rule has been edited.
+//!
+//! Invariant: a group has at most one such alert, and `past` does not take its end for one that was sent.
+
+use std::collections::{BTreeMap, HashMap};
+
+use itertools::Itertools;
+use stratum_model::{MINUTE, Nanos, SECOND};
+
+use super::{
+    alert::{Alert, Durability},
+    rule::Rule,
+    state::RuleState,
+};
+
+/// Steady lateness prolongs an alert once each period. This allows for a shipper's batches, and for the longest pause
+/// between two looks at past windows.
+const SLACK: Nanos = 30 * SECOND;
+
+/// By group. They are taken out of a state while they are worked on.
+pub type HeldEnds = BTreeMap<u64, Alert>;
+
+impl RuleState {
+    pub fn held(&self) -> impl Iterator<Item = &Alert> {
+        self.ended.iter().filter(|it| it.fires())
+    }
+
+    /// Has the `alert` end `at` for the time being. Returns it, to be kept among the `ended`.
+    pub fn with_held_end(&mut self, rule: &Rule, mut alert: Alert, at: Nanos, now: Nanos) -> Alert {
+        self.forget_held_end(&alert);
+        (alert.ended, alert.ended_by) = (Some(at), self.author);
+        alert.end_held_until = Some(now + rule.every() + SLACK);
+        self.past.extend(alert.as_past());
+        self.changes += 1;
+        alert
+    }
+
+    pub fn release(&mut self, mut alert: Alert) {
+        self.forget_held_end(&alert);
+        alert.end_held_until = None;
+        self.keep_ended(alert);
+    }
+
+    pub fn release_ends(&mut self, is_due: impl Fn(&Alert) -> bool) {
+        let due = self.ended.extract_if(.., |it| it.fires() && is_due(it));
+        for alert in due.collect_vec() {
+            self.release(alert);
+        }
+    }
+
+    /// All the rows that had been stored by `now` have been looked at.
+    pub fn release_due_ends(&mut self, rule: &Rule, now: Nanos) {
+        // A clock that was ahead must not hold an end until that time comes.
+        let held = now + 1..now + rule.every() + SLACK + 10 * MINUTE;
+        self.release_ends(|it| it.end_held_until.is_some_and(|it| !held.contains(&it)));
+    }
+
+    pub fn take_held(&mut self) -> HeldEnds {
+        let mut all = HeldEnds::new();
+        for alert in self.ended.extract_if(.., |it| it.fires()).collect_vec() {
+            if let Some(earlier) = all.insert(alert.group, alert) {
+                self.release(earlier);
+            }
+        }
+        all
+    }
+
+    /// Puts the `held` back, but for those that reach an alert that fires, or are known to be apart from one.
+    pub fn join_held(&mut self, held: HeldEnds) {
+        if held.is_empty() {
+            return;
+        }
+        let firing = (self.series.iter().zip(0..))
+            .filter_map(|(series, place)| Some((series.firing.as_ref()?.group, place)));
+        let places = HashMap::<_, usize>::from_iter(firing);
+        for (group, earlier) in held {
+            let Some(&place) = places.get(&group) else {
+                self.ended.push(earlier);
+                continue;
+            };
+            let series = &mut self.series[place];
+            let later = series.firing.as_mut().expect("it was found to fire");
+            let reaches_it = earlier.began <= later.began && earlier.ended >= Some(later.began);
+            if reaches_it && earlier.labels == later.labels {
+                later.continue_from(&earlier);
+                series.breached = series.breached.min(Some(earlier.began - self.hold));
+                self.forget_held_end(&earlier);
+                self.changes += 1;
+            } else if later.is_start_open {
+                self.ended.push(earlier);
+            } else {
+                self.release(earlier);
+            }
+        }
+    }
+
+    fn forget_held_end(&mut self, alert: &Alert) {
+        if let Some(end) = alert.as_past().filter(|_| alert.fires()) {
+            self.past.remove(&end);
+        }
+    }
+}
+
+impl Alert {
+    /// Takes the start of an `earlier` alert that reaches it. A receiver that has not had that start is sent it.
+    fn continue_from(&mut self, earlier: &Self) {
+        let latest = |receipt| self.receipt(receipt).and_then(|it| it.last_start);
+        let mut receipts = earlier.receipts.clone();
+        for (receipt, old) in receipts.iter_mut().zip(&earlier.receipts) {
+            receipt.last_start = receipt.last_start.max(latest(&old.receiver));
+        }
+        self.begin_as(earlier);
+        (self.receipts, self.is_start_open) = (receipts, false);
+        self.is_own &= earlier.is_own;
+        if earlier.durability != Durability::Written {
+            self.durability = Durability::Unwritten;
+        }
+    }
+}
