@@ -15,7 +15,8 @@
 //! - An alert begins in a window only by the condition that first evaluated it, unless it is the newest.
 //! - An alert stays in its rule's state until every receiver has confirmed its start and its end, or has them in a
 //!   backlog in the bucket. Otherwise a failure says that it was lost.
-//! - Nothing is sent before it has been written, to the bucket or else to the node's disk, if either takes it.
+//! - Nothing is sent before it has been written, to the bucket or else to the node's disk, if either takes it. A failure
+//!   that only the disk has is deposited with a peer first.
 //!
 //! So a fault can repeat a notification, or delay it, and does not lose it. `tests::simulation` and
 //! `tests::edit_simulation` check that. journal/alerts.md and the entries that follow it have the reasons.
@@ -37,7 +38,7 @@ pub use self::{
         loss::Purged,
         table::{Mute, Question, Row, Table},
     },
-    node::{Arrivals, Node, SearchError, SharedAnswer, Stamps, StateCopy},
+    node::{Arrivals, Deposit, Node, SearchError, SharedAnswer, Stamps, StateCopy},
     notify::notifier::{Notifier, Receiver, ReceiverKind},
     preview::sampling::{Preview, preview},
     run::scheduler::{Control, run},

@@ -49,6 +49,9 @@ pub trait Node: Send + Sync {
     async fn keep_on_disk(&self, path: &str, copy: Option<StateCopy>);
 
     async fn kept_on_disk(&self) -> Vec<StateCopy>;
+
+    /// The [`crate::Control::deposit`] of another node, if that answers.
+    async fn deposit_at(&self, address: &str, deposit: &Deposit);
 }
 
 /// The rows that were stored between two snapshots.
@@ -78,6 +81,16 @@ pub struct StateCopy {
     pub(crate) path: String,
     pub(crate) stamp: Stamp,
     pub(crate) state: Box<RawValue>,
+}
+
+/// A state that a node cannot write, for a peer to keep in case that node is lost with its disk.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Deposit {
+    pub(crate) path: String,
+    /// The [`Stamp::writer`] of the node's state.
+    pub(crate) writer: u64,
+    /// `None` once the bucket has it.
+    pub(crate) copy: Option<StateCopy>,
 }
 
 #[derive(Clone, Debug)]

@@ -24,13 +24,14 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::{
     arrivals::note_arrivals,
+    deposits::Deposits,
     runner,
     searcher::Searcher,
     sharing::{SharedSearches, Sharing},
 };
 use crate::{
     eval::table::Question,
-    node::{Node, SharedAnswer, Stamps, StateCopy},
+    node::{Deposit, Node, SharedAnswer, Stamps, StateCopy},
     notify::{delivery::keep_delivering, notifier::Notifier},
     quota::Quota,
     store::{
@@ -57,6 +58,7 @@ pub struct Control {
     look_again: Arc<Notify>,
     shards: Mutex<BTreeMap<Path, Arc<Shard>>>,
     shared: OnceLock<Weak<SharedSearches>>,
+    deposits: Deposits,
 }
 
 impl Control {
@@ -73,6 +75,11 @@ impl Control {
             Some((shared, shard)) => shared.answer(question, shard.quota.clone()).await,
             None => SharedAnswer::Unavailable,
         }
+    }
+
+    /// Keeps a state that another node cannot write, or drops it.
+    pub fn deposit(&self, deposit: Deposit) {
+        self.deposits.take(deposit);
     }
 
     /// Those of the `wanted` states that this node holds with other stamps.
@@ -220,9 +227,10 @@ fn sharings(
 }
 
 impl Scheduler<'_> {
-    /// `on_disk` has the states that this node's last run could not write.
+    /// `on_disk` has the states that this node's last run could not write. Those of lost peers join them.
     async fn look(&mut self, on_disk: &mut Vec<StateCopy>) {
         let node = self.context.node.clone();
+        on_disk.extend(self.control.deposits.orphans(&*node).await);
         self.listing.refresh(&self.context.library).await;
         let mut assignments = self.assignments();
         if assignments.is_empty()
@@ -244,6 +252,10 @@ impl Scheduler<'_> {
             .map(|it| (it.clone(), self.stamps.remove(&it).flatten()))
             .collect();
         assignments.retain(|path, _| rank(path.as_ref()) == Some(0));
+        for (path, assignment) in &mut assignments {
+            let second = ranked(&evaluators, path.as_ref()).into_iter().nth(1);
+            assignment.next_in_rank = second.cloned();
+        }
 
         let Some(now) = node.now() else { return };
         for copy in on_disk.drain(..) {

@@ -95,6 +95,8 @@ pub struct Assignment {
     pub listed_at: Option<Instant>,
     /// Its [`Held::backlogs`].
     pub backlogs: BTreeSet<Path>,
+    /// The address of the node that would own it without this one.
+    pub next_in_rank: Option<String>,
 }
 
 /// A rule, and the shard that has its state.

@@ -1,10 +1,10 @@
 //! Keeps a shard in step with its object in the bucket, and with the saved rules.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use object_store::UpdateVersion;
 use stratum_model::Nanos;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     level_1::decode,
@@ -12,18 +12,28 @@ use super::{
     shard::{Context, Held, Shard},
     spill::spill,
 };
-use crate::eval::alert::Durability::{self, BeingWritten, Unwritten, Written};
+use crate::{
+    eval::alert::{
+        Alert, Cause,
+        Durability::{self, BeingWritten, Unwritten, Written},
+    },
+    node::{Deposit, StateCopy},
+};
 
 /// Google Cloud Storage takes one write a second to a name.
 const WRITE_PAUSE: Duration = Duration::from_secs(1);
 /// Each that fails has lost to another writer.
 const ATTEMPTS_MAX: usize = 3;
+/// A failure waits so long for a peer to take the state that has it.
+const DEPOSIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct Writer<'s> {
     context: &'s Context,
     shard: &'s Shard,
     /// Of the object, as it was last read or written.
     version: Option<UpdateVersion>,
+    /// The peers that may have a deposit of the state.
+    depositaries: BTreeSet<String>,
 }
 
 /// Runs until it is dropped. `is_on_disk` says whether this node's disk has a copy of the state.
@@ -33,6 +43,7 @@ pub async fn keep_written(context: &Context, shard: &Shard, mut is_on_disk: bool
         context,
         shard,
         version: None,
+        depositaries: BTreeSet::new(),
     };
     let mut changes_on_disk = 0;
     loop {
@@ -57,12 +68,16 @@ pub async fn keep_written(context: &Context, shard: &Shard, mut is_on_disk: bool
         // Alerts go out even if nothing takes the state: an outage is when they matter.
         if let Some(copy) = unwritten {
             (is_on_disk, changes_on_disk) = (true, copy.stamp.changes);
-            node.keep_on_disk(shard.path.as_ref(), Some(copy)).await;
+            (node.keep_on_disk(shard.path.as_ref(), Some(copy.clone()))).await;
+            writer.deposit(copy).await;
         } else if outcome.is_ok() && std::mem::take(&mut is_on_disk) {
             node.keep_on_disk(shard.path.as_ref(), None).await;
         }
         advance(&mut shard.held.lock(), BeingWritten, Written);
         shard.written.send_replace(());
+        if outcome.is_ok() {
+            writer.withdraw_deposits().await;
+        }
         // Only after a write, which has taken in the marks of any purge.
         if !matches!(outcome, Ok(false)) && std::mem::take(&mut shard.held.lock().is_overflowing) {
             let has_failed = outcome.is_err() || spill(context, shard, now).await.is_err();
@@ -81,6 +96,42 @@ pub async fn keep_written(context: &Context, shard: &Shard, mut is_on_disk: bool
 }
 
 impl Writer<'_> {
+    /// Gives the next node in rank a `copy` that has alerts to send. Only failures wait for that: whoever evaluates the
+    /// same windows raises the others too, but nobody else may ever fail.
+    async fn deposit(&mut self, copy: StateCopy) {
+        let peer = {
+            let mut held = self.shard.held.lock();
+            let is_new = |it: &&mut Alert| it.durability == BeingWritten;
+            let has_news = held.state.alerts_mut().any(|it| is_new(&it));
+            let alerts = held.state.alerts_mut().filter(is_new);
+            (alerts.filter(|it| it.cause == Cause::Condition)).for_each(|it| set(it, Written));
+            let assignment = held.assignment.as_ref().filter(|_| has_news);
+            assignment.and_then(|it| it.next_in_rank.clone())
+        };
+        if let Some(peer) = peer {
+            self.shard.written.send_replace(());
+            self.send_deposit(&peer, Some(copy)).await;
+            self.depositaries.insert(peer);
+        }
+    }
+
+    /// One that stays can only repeat a notification.
+    async fn withdraw_deposits(&mut self) {
+        for peer in std::mem::take(&mut self.depositaries) {
+            self.send_deposit(&peer, None).await;
+        }
+    }
+
+    async fn send_deposit(&self, peer: &str, copy: Option<StateCopy>) {
+        let deposit = Deposit {
+            path: self.shard.path.to_string(),
+            writer: self.shard.held.lock().stamp.writer,
+            copy,
+        };
+        let sending = self.context.node.deposit_at(peer, &deposit);
+        _ = timeout(DEPOSIT_TIMEOUT, sending).await;
+    }
+
     /// Returns whether there was anything to write.
     async fn synchronize(&mut self, now: Nanos) -> Result<bool, Unavailable> {
         let (
@@ -179,8 +230,10 @@ impl Writer<'_> {
 
 fn advance(held: &mut Held, from: Durability, to: Durability) {
     let alerts = held.state.alerts_mut().filter(|it| it.durability == from);
-    for alert in alerts {
-        alert.durability = to;
-        alert.is_unsent &= to != Written;
-    }
+    alerts.for_each(|it| set(it, to));
+}
+
+fn set(alert: &mut Alert, durability: Durability) {
+    alert.durability = durability;
+    alert.is_unsent &= durability != Written;
 }

@@ -350,6 +350,14 @@ impl Node for TestNode {
         disks.extend(copy.map(|it| (key, it)));
     }
 
+    async fn deposit_at(&self, address: &str, deposit: &Deposit) {
+        self.0.resumed(&self.1).await;
+        match self.reachable().remove(address) {
+            Some((peer, _)) => peer.deposit(deposit.clone()),
+            None => sleep(Duration::from_secs(3)).await,
+        }
+    }
+
     async fn kept_on_disk(&self) -> Vec<StateCopy> {
         let disks = self.0.disks.lock();
         let own = disks.iter().filter(|it| it.0.0 == self.1);

@@ -7,7 +7,7 @@ use http::StatusCode;
 use itertools::Itertools;
 use serde_json::json;
 use stratum_alerts::{
-    Arrivals, Node, Purged, Question, SearchError, SharedAnswer, Stamps, StateCopy, Table,
+    Arrivals, Deposit, Node, Purged, Question, SearchError, SharedAnswer, Stamps, StateCopy, Table,
 };
 use stratum_catalog::{Now, Snapshot};
 use stratum_http::access::Principal;
@@ -171,6 +171,10 @@ impl Node for Evaluator {
         {
             tracing::warn!(%error, "neither the bucket nor --cache-dir takes the state of alerts");
         }
+    }
+
+    async fn deposit_at(&self, address: &str, deposit: &Deposit) {
+        peers::deposit(&self.node, address, deposit).await;
     }
 
     async fn kept_on_disk(&self) -> Vec<StateCopy> {

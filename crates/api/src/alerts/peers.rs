@@ -2,10 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use axum::{Json, Router, routing::post};
+use axum::{Json, Router, extract::DefaultBodyLimit, routing::post};
 use futures::future::join_all;
 use serde::{Serialize, de::DeserializeOwned};
-use stratum_alerts::{Control, Question, SharedAnswer, Stamps, StateCopy};
+use stratum_alerts::{Control, Deposit, Question, SharedAnswer, Stamps, StateCopy};
 use stratum_catalog::{Catalog, NodeInfo};
 use tokio::{task::spawn_blocking, time::timeout};
 
@@ -16,10 +16,15 @@ const EVALUATOR_PATH: &str = "/peer/alerts/v1/evaluator";
 const CHANGED_PATH: &str = "/peer/alerts/v1/changed";
 const COPIES_PATH: &str = "/peer/alerts/v1/copies";
 const SHARE_PATH: &str = "/peer/alerts/v1/share";
+const DEPOSIT_PATH: &str = "/peer/alerts/v1/deposit";
 const TIMEOUT: Duration = Duration::from_secs(3);
+/// A larger state would not arrive in the second that its sender waits.
+const DEPOSIT_BYTES_MAX: usize = 64 << 20;
 
 pub fn routes(control: Arc<Control>, has_receivers: bool) -> Router {
-    let (to_wake, home) = (control.clone(), control.clone());
+    let (to_wake, home, keeper) = (control.clone(), control.clone(), control.clone());
+    let deposit = post(async move |Json(deposit)| keeper.deposit(deposit));
+    let deposit = deposit.layer(DefaultBodyLimit::max(DEPOSIT_BYTES_MAX));
     let share = async move |Json(question)| Json(home.share(question).await);
     let copies = async move |Json(wanted): Json<Stamps>| {
         Json(
@@ -33,6 +38,7 @@ pub fn routes(control: Arc<Control>, has_receivers: bool) -> Router {
         .route(CHANGED_PATH, post(async move || to_wake.rules_changed()))
         .route(COPIES_PATH, post(copies))
         .route(SHARE_PATH, post(share))
+        .route(DEPOSIT_PATH, deposit)
 }
 
 /// Spares a changed rule the wait for the query nodes' next look at the bucket.
@@ -60,6 +66,13 @@ pub async fn copies(node: &AppState, asker: &str, wanted: &Stamps) -> Vec<StateC
 /// What the node at `address` has of a search that it runs for all.
 pub async fn share(node: &AppState, address: &str, question: &Question) -> Option<SharedAnswer> {
     call_one(node.catalog().ok()?, address, SHARE_PATH, question).await
+}
+
+/// If the node at `address` does not take it, only this node's disk has the state.
+pub async fn deposit(node: &AppState, address: &str, deposit: &Deposit) {
+    if let Ok(catalog) = node.catalog() {
+        call_one::<()>(catalog, address, DEPOSIT_PATH, deposit).await;
+    }
 }
 
 /// The replies of those that answer, with their addresses. Without a leader, it calls the nodes that one last named.
