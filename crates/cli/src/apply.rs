@@ -66,7 +66,13 @@ pub async fn run(args: Args) -> Result<()> {
                 say!("{file}: {kind}/{name}: {why}");
                 refused += 1;
             }
-            other => other?,
+            Err(failure) => return Err(failure),
+            Ok(()) if document.kind == "alerts" && has_gaps(&document.json) => say!(
+                "{}: alerts/{}: its `window` is shorter than its `every`, so it never reads the time between two windows",
+                document.file.display(),
+                document.name
+            ),
+            Ok(()) => {}
         }
     }
     say!(
@@ -80,6 +86,11 @@ pub async fn run(args: Args) -> Result<()> {
         (_, true) => Err(Failure::Denied(summary)),
         (_, false) => Err(Failure::Mistake(summary)),
     }
+}
+
+fn has_gaps(rule: &Value) -> bool {
+    let length = |field: &str| humantime::parse_duration(rule[field].as_str()?).ok();
+    (length("window").zip(length("every"))).is_some_and(|(window, every)| window < every)
 }
 
 /// The documents that can be sent, and what is wrong with each file or document that cannot.

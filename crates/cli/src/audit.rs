@@ -2,7 +2,11 @@
 
 use serde_json::{Value, json};
 
-use crate::{client::TIMEOUT_DEFAULT, failure::Result, search};
+use crate::{
+    client::TIMEOUT_DEFAULT,
+    failure::{Failure, Result},
+    search,
+};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -26,7 +30,14 @@ pub async fn run(
         let (client, request) = (scope.connection.open()?, json!({ "text": text }));
         let found: Value = client
             .post("/api/v1/audit/fingerprints", &request, TIMEOUT_DEFAULT)
-            .await?;
+            .await
+            .map_err(|failure| match failure {
+                // Only a node with sign-on has this route.
+                Failure::Other(why) if why.starts_with("no such path") => Failure::Mistake(
+                    "--asked-for needs sign-on: without --oidc-issuer, the trail keeps no fingerprints".into(),
+                ),
+                other => other,
+            })?;
         let filter = found["query"]
             .as_str()
             .ok_or_else(|| client.not_stratum("it gave no query"))?;

@@ -66,6 +66,7 @@ impl RuleState {
             .min(REPEATED_BYTES_MAX / (repeated + rule.link_with(&definition.filters, at).len()));
         let mut room = firing_max.saturating_sub(all.iter().flat_map(|it| &it.0.firing).count());
         let mut is_crowded = false;
+        let has_late_rows = HashSet::<_>::from_iter(self.held().map(|it| it.group));
         let is_repeat = at == self.evaluated && self.is_evaluated;
         let unreadable = reading.rows.iter().filter(|it| it.is_unreadable());
         let mut hides_values = unreadable.clone().any(|it| it.is_kept);
@@ -130,7 +131,8 @@ impl RuleState {
                     } else if let Some(why) = muted() {
                         alert.explain_end(format!("ended {why}"));
                     }
-                    if alert.is_late && at > self.evaluated && !is_forgotten {
+                    let is_late = alert.is_late || has_late_rows.contains(&alert.group);
+                    if is_late && at > self.evaluated && !is_forgotten {
                         let held = self.with_held_end(rule, alert, at, at + definition.delay());
                         self.ended.push(held);
                     } else {
@@ -270,6 +272,7 @@ impl RuleState {
         for (series, found) in &mut all {
             if let Found::Rows(row) = found {
                 (series.seen, series.silent, series.is_excluded) = (at, None, false);
+                series.seen_from = Some(at - rule.definition.window.0);
                 series.is_dropped_without_rows = !row.is_kept_without_rows;
                 series.has_every_label = true;
             } else if series.is_superseded(reading)

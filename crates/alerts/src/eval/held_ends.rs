@@ -4,11 +4,11 @@
 //! `ended` with the end that is known so far, but [`Alert::fires`] on for the receivers and the API. Then either
 //!
 //! - a replay prolongs it, which renews the hold,
-//! - it reaches an alert that fires in the newest window, and the two become one,
+//! - it reaches a later alert that fires, and the two become one,
 //! - or its end is released, with its true date: nothing has prolonged it for a while, a separate alert has begun, or
 //!   the rule has been edited.
 //!
-//! Invariant: a group has at most one such alert, and `past` does not take its end for one that was sent.
+//! Invariant: `past` does not take a held end for one that was sent.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -25,8 +25,9 @@ use super::{
 /// between two looks at past windows.
 const SLACK: Nanos = 30 * SECOND;
 
-/// By group. They are taken out of a state while they are worked on.
-pub type HeldEnds = BTreeMap<u64, Alert>;
+/// By group, the earliest first. They are taken out of a state while they are worked on. A group has several only
+/// while the windows between them are yet to be evaluated again.
+pub type HeldEnds = BTreeMap<u64, Vec<Alert>>;
 
 impl RuleState {
     pub fn held(&self) -> impl Iterator<Item = &Alert> {
@@ -65,15 +66,14 @@ impl RuleState {
 
     pub fn take_held(&mut self) -> HeldEnds {
         let mut all = HeldEnds::new();
-        for alert in self.ended.extract_if(.., |it| it.fires()).collect_vec() {
-            if let Some(earlier) = all.insert(alert.group, alert) {
-                self.release(earlier);
-            }
+        let held = self.ended.extract_if(.., |it| it.fires());
+        for alert in held.sorted_by_key(|it| it.began) {
+            all.entry(alert.group).or_default().push(alert);
         }
         all
     }
 
-    /// Puts the `held` back, but for those that reach an alert that fires, or are known to be apart from one.
+    /// Puts the `held` back, but for those that reach a later alert, or are known to be apart from one that fires.
     pub fn join_held(&mut self, held: HeldEnds) {
         if held.is_empty() {
             return;
@@ -81,24 +81,29 @@ impl RuleState {
         let firing = (self.series.iter().zip(0..))
             .filter_map(|(series, place)| Some((series.firing.as_ref()?.group, place)));
         let places = HashMap::<_, usize>::from_iter(firing);
-        for (group, earlier) in held {
-            let Some(&place) = places.get(&group) else {
-                self.ended.push(earlier);
-                continue;
-            };
-            let series = &mut self.series[place];
-            let later = series.firing.as_mut().expect("it was found to fire");
-            let reaches_it = earlier.began <= later.began && earlier.ended >= Some(later.began);
-            if reaches_it && earlier.labels == later.labels {
-                later.continue_from(&earlier);
-                series.breached = series.breached.min(Some(earlier.began - self.hold));
-                self.forget_held_end(&earlier);
-                self.changes += 1;
-            } else if later.is_start_open {
-                self.ended.push(earlier);
-            } else {
-                self.release(earlier);
+        for (group, alerts) in held {
+            let place = places.get(&group).copied();
+            let firing = place.and_then(|it| self.series[it].firing.take());
+            let mut joined = Vec::<Alert>::new();
+            for mut alert in alerts.into_iter().chain(firing) {
+                if let Some(earlier) = joined.pop_if(|it| it.reaches(&alert)) {
+                    self.forget_held_end(&earlier);
+                    self.forget_held_end(&alert);
+                    alert.continue_from(&earlier);
+                    self.past.extend(alert.as_past());
+                    self.changes += 1;
+                }
+                joined.push(alert);
             }
+            if let Some(series) = place.map(|it| &mut self.series[it]) {
+                series.firing = joined.pop();
+                let firing = series.firing.as_ref().expect("it was chained on");
+                series.breached = series.breached.min(Some(firing.began - self.hold));
+                if !firing.is_start_open {
+                    joined.drain(..).for_each(|it| self.release(it));
+                }
+            }
+            self.ended.extend(joined);
         }
     }
 
@@ -110,6 +115,10 @@ impl RuleState {
 }
 
 impl Alert {
+    fn reaches(&self, later: &Self) -> bool {
+        self.labels == later.labels && self.began <= later.began && self.ended >= Some(later.began)
+    }
+
     /// Takes the start of an `earlier` alert that reaches it. A receiver that has not had that start is sent it.
     fn continue_from(&mut self, earlier: &Self) {
         let latest = |receipt| self.receipt(receipt).and_then(|it| it.last_start);
@@ -118,6 +127,9 @@ impl Alert {
             receipt.last_start = receipt.last_start.max(latest(&old.receiver));
         }
         self.begin_as(earlier);
+        self.ended = self.ended.and(self.ended.max(earlier.ended));
+        self.end_held_until =
+            (self.end_held_until).and(self.end_held_until.max(earlier.end_held_until));
         (self.receipts, self.is_start_open) = (receipts, false);
         self.is_own &= earlier.is_own;
         if earlier.durability != Durability::Written {

@@ -322,9 +322,10 @@ impl RuleState {
     fn adopt_alert(&mut self, rule: &Rule, late: LateAlert, held: &mut HeldEnds, now: Nanos) {
         let (group, began, ended) = (late.alert.group, late.alert.began, late.ended);
         let is_of_condition = late.alert.cause == Cause::Condition;
-        let own = held.get(&group);
-        if own.is_some_and(|it| it.began <= ended && Some(began) <= it.ended) {
-            let mut own = held.remove(&group).expect("it was just found");
+        let held = held.entry(group).or_default();
+        let touches = |it: &Alert| it.began <= ended && Some(began) <= it.ended;
+        if let Some(place) = held.iter().position(touches) {
+            let mut own = held.remove(place);
             if began < own.began {
                 self.past.extend(late.alert.as_past());
             }
@@ -340,7 +341,7 @@ impl RuleState {
                 (own.measured, own.is_end_explained) = (measured, is_end_explained);
                 own = self.with_held_end(rule, own, ended, now);
             }
-            held.insert(group, own);
+            held.insert(place, own);
             return;
         }
         let is_touched = self
@@ -359,10 +360,8 @@ impl RuleState {
         if !is_new || reached.is_some() && !may_move_start {
             self.past.extend(late.alert.as_past());
         } else if is_of_condition && (is_latest || may_move_start) {
-            let alert = self.with_held_end(rule, late.alert, ended, now);
-            if let Some(earlier) = held.insert(group, alert) {
-                self.release(earlier);
-            }
+            held.drain(..).for_each(|it| self.release(it));
+            held.push(self.with_held_end(rule, late.alert, ended, now));
         } else {
             self.end(late.alert, ended);
         }

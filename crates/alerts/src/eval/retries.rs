@@ -70,7 +70,7 @@ impl RuleState {
             rule,
             reading,
             end,
-            &mut Reservation::new(Budget::new(usize::MAX)),
+            &mut Reservation::new(Budget::new(usize::MAX / 2)),
         );
         let known = HashSet::<_>::from_iter(self.firing().map(Alert::identity));
         let alerts = trial.series.iter().flat_map(|it| &it.firing);

@@ -151,6 +151,8 @@ pub struct Series {
     pub has_every_label: bool,
     /// When it last had rows.
     pub seen: Nanos,
+    /// The start of that window, which an edit may have made longer or shorter since.
+    pub seen_from: Option<Nanos>,
     /// The first window after that.
     pub silent: Option<Nanos>,
     /// The steps after `stats` would drop it if it had no rows, so it then has no value.

@@ -8,7 +8,10 @@
 //!
 //! If the rows may have expired, only the name of its service can exclude it.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    ops::Range,
+};
 
 use itertools::Itertools;
 use stratum_model::{HOUR, Nanos};
@@ -35,7 +38,7 @@ const RECALL: Nanos = HOUR;
 struct Review<'r> {
     searcher: &'r Searcher,
     rule: &'r Rule,
-    /// The one by which the groups were seen.
+    /// That of the revision before.
     window: Nanos,
     /// Rows from before this may be gone.
     expired_before: Option<Nanos>,
@@ -88,13 +91,14 @@ impl Review<'_> {
         let (whole, groups): (Vec<_>, Vec<_>) = series.iter().partition(|it| it.labels.is_empty());
         let mut regrouped = Vec::new();
         for batch in groups.chunk_by(|a, b| a.seen / RECALL == b.seen / RECALL) {
-            let from = batch[0].seen - self.window - RECALL;
+            let starts = batch.iter().map(|it| self.last_window(it).start);
+            let from = starts.min().expect("no batch is empty") - RECALL;
             if let Some(table) = self.search(from, batch[batch.len() - 1].seen).await? {
                 regrouped.extend(self.look_up(batch, &Readings::new(&table, rule).of(rule)));
             }
         }
         let batches = regrouped.chunk_by(|a, b| a.seen == b.seen);
-        let batches = batches.map(|it| (it[0].seen - self.window..it[0].seen, it));
+        let batches = batches.map(|it| (self.last_window(it[0]), it));
         // The rule as a whole is remembered only from the window in which it began to meet the condition.
         let of_whole = whole.first().and_then(|it| it.breached).map(|since| {
             let before = self.window + self.window.max(rule.every());
@@ -104,10 +108,15 @@ impl Review<'_> {
         // An heir of several groups has been silent only since the last of them.
         for (times, batch) in of_whole.into_iter().chain(batches).collect_vec() {
             if let Some(table) = self.search(times.start, times.end).await? {
-                self.find_heirs(batch, &Readings::new(&table, rule).of(rule), times.end);
+                self.find_heirs(batch, &Readings::new(&table, rule).of(rule), &times);
             }
         }
         Ok(())
+    }
+
+    /// The one in which it last had rows.
+    fn last_window(&self, series: &Series) -> Range<Nanos> {
+        series.seen_from.unwrap_or(series.seen - self.window)..series.seen
     }
 
     /// `None` if the search is refused, or times out.
@@ -137,7 +146,7 @@ impl Review<'_> {
             }
             let remaining = shared_labels(labels, reading);
             let is_readable = !self.excludes(labels);
-            if is_readable && self.expired_before > Some(series.seen - self.window) {
+            if is_readable && self.expired_before > Some(self.last_window(series).start) {
                 let has_every_label =
                     series.has_every_label && remaining.len() == reading.label_count();
                 let heir = series.heir(remaining.clone(), has_every_label);
@@ -156,8 +165,8 @@ impl Review<'_> {
         regrouped
     }
 
-    /// The `reading` is of the window that ends at `seen`, in which the `groups` last had rows.
-    fn find_heirs(&mut self, groups: &[&Series], reading: &Reading, seen: Nanos) {
+    /// The `reading` is of the `times` in which the `groups` last had rows.
+    fn find_heirs(&mut self, groups: &[&Series], reading: &Reading, times: &Range<Nanos>) {
         let by_shared = groups
             .iter()
             .map(|it| (shared_labels(&it.labels, reading), *it));
@@ -181,7 +190,8 @@ impl Review<'_> {
                 }
                 self.results.insert(parent.labels.clone(), None);
                 let heir = Series {
-                    seen,
+                    seen: times.end,
+                    seen_from: Some(times.start),
                     is_dropped_without_rows: !row.is_kept_without_rows,
                     ..parent.heir(labels.clone(), true)
                 };
@@ -200,7 +210,7 @@ impl Review<'_> {
     fn apply(mut self, state: &mut RuleState) {
         for series in &mut state.series {
             if let Some(heir) = self.heirs.remove(&series.labels) {
-                series.has_every_label = heir.has_every_label;
+                (series.has_every_label, series.is_excluded) = (heir.has_every_label, false);
             } else if let Some(&result) = self.results.get(&series.labels) {
                 series.is_excluded = result.is_none();
                 series.is_dropped_without_rows = result == Some(false);

@@ -304,7 +304,8 @@ async fn deferred_windows_get_their_first_result_from_an_edit_and_stay_open() {
         let strict = json!({ "above": 5, "every": every });
         world.save("busy", strict).await;
         world.at(600, |it| it.search_seconds = 0).await;
-        world.until(800).await;
+        // The last end is held for a period and 30 s.
+        world.until(800 + 50).await;
         let mut heard = world.heard();
         heard.retain(|it| it.contains("busy"));
         let expected = "firing busy pay, resolved busy pay, firing busy late, resolved busy late";

@@ -72,7 +72,8 @@ async fn a_late_incident_fires_on_through_a_takeover_and_without_receivers() {
         assert_eq!(second(&world.status().await["firing"][0]["began"]), 110);
         world.until(800).await;
         assert_eq!(world.status().await["state"], "ok");
-        let expected = ["", "110.. 110..630"][receivers.len()];
+        // The catch-up raises it again, before the windows that had gained rows are replayed.
+        let expected = ["", "110.. 290.. 110..630"][receivers.len()];
         assert_eq!(story(&world), expected);
     }
 }

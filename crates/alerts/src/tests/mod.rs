@@ -5,6 +5,7 @@ mod edit_simulation;
 mod edits;
 mod evaluation;
 mod faults;
+mod field_simulation;
 mod lateness;
 mod link;
 mod merges;

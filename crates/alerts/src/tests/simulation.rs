@@ -4,7 +4,7 @@
 //! is one that the model's lines bear out, and its last word is the model's.
 //!
 //! Each seed also runs with edits of every rule's query. Those close the past, so a firing may then go unheard if
-//! it needs late lines.
+//! it needs late lines. Further runs add incidents whose lines steadily come late.
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use stratum_model::{Nanos, SECOND};
 use tokio::time::sleep;
 
-use super::*;
+use super::{lateness::lagging, *};
 
 const SERVICES: [&str; 5] = ["a", "b", "c", "d", "e"];
 const NODES: [&str; 3] = ["x", "y", "z"];
@@ -38,7 +38,7 @@ const SEEDS_OF_BUGS: [u64; 35] = [
 fn receivers_hear_what_a_plain_model_has() {
     let failed = seeds(&SEEDS_OF_BUGS)
         .cartesian_product([false, true])
-        .filter(|&(seed, has_pauses)| fails(simulate(seed, has_pauses, false)))
+        .filter(|&(seed, has_pauses)| fails(simulate(seed, has_pauses, Extra::Nothing)))
         .collect_vec();
     assert!(failed.is_empty(), "seeds {failed:?}");
 }
@@ -47,9 +47,24 @@ fn receivers_hear_what_a_plain_model_has() {
 fn so_they_do_while_every_rules_query_is_edited() {
     let failed = seeds(&SEEDS_OF_BUGS)
         .cartesian_product([false, true])
-        .filter(|&(seed, has_pauses)| fails(simulate(seed, has_pauses, true)))
+        .filter(|&(seed, has_pauses)| fails(simulate(seed, has_pauses, Extra::QueryEdits)))
         .collect_vec();
     assert!(failed.is_empty(), "seeds {failed:?}");
+}
+
+#[test]
+fn so_they_do_while_lines_steadily_come_late() {
+    let failed = seeds(&[])
+        .filter(|&seed| fails(simulate(seed, seed % 2 == 1, Extra::SteadyLateness)))
+        .collect_vec();
+    assert!(failed.is_empty(), "seeds {failed:?}");
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Extra {
+    Nothing,
+    QueryEdits,
+    SteadyLateness,
 }
 
 /// The first sixty and those `of_bugs`. `STRATUM_SEEDS=100..900` asks for others instead.
@@ -69,7 +84,8 @@ pub fn fails(simulation: impl Future<Output = ()>) -> bool {
     std::panic::catch_unwind(run).is_err()
 }
 
-async fn simulate(seed: u64, has_pauses: bool, edits_queries: bool) {
+async fn simulate(seed: u64, has_pauses: bool, extra: Extra) {
+    let edits_queries = extra == Extra::QueryEdits;
     let dice = &mut SmallRng::seed_from_u64(seed);
     let world = World::new(&[
         ("steady", -99..9999),
@@ -90,6 +106,14 @@ async fn simulate(seed: u64, has_pauses: bool, edits_queries: bool) {
             seconds,
             stored: start + lateness,
         });
+    }
+    for service in SERVICES[..2]
+        .iter()
+        .filter(|_| extra == Extra::SteadyLateness)
+    {
+        let (start, length) = (dice.random_range(100..1200), dice.random_range(60..300));
+        let lag = *[25, 32, 50, 200].choose(dice).unwrap();
+        (world.lines.lock()).extend(lagging(service, start..start + length, lag));
     }
     let is_upgraded = dice.random();
     for rule in 0..=RULES.len() {
@@ -201,7 +225,7 @@ pub fn second(time: &Value) -> i64 {
 fn counts_of(world: &World, service: &str, end: i64) -> Vec<i64> {
     let times = Vec::from_iter(world.lines.lock().iter().map(|it| it.stored.max(end)));
     let count = |at| world.counts(end - 30..end, at).get(service).copied();
-    Vec::from_iter(times.into_iter().map(|at| count(at).unwrap_or(0)))
+    Vec::from_iter(times.into_iter().unique().map(|at| count(at).unwrap_or(0)))
 }
 
 /// Compares the times and the value of one notification to the webhook with the `expected` firings.
@@ -277,6 +301,13 @@ fn check_firings(world: &World, seed: u64, edits_queries: bool) {
                 starts.keys().any(|it| firing.contains(it))
                     || own().filter(|it| it["status"] == "resolved").any(spans_it),
                 "missed {firing:?}: {context}"
+            );
+            // Late lines may prolong an alert unheard, but not by a whole window.
+            let ends = own().filter(|it| it["status"] == "resolved");
+            let mut spans = ends.map(|it| second(&it["startsAt"])..second(&it["endsAt"]));
+            assert!(
+                edits_queries || spans.any(|it| it.start < firing.end && firing.end <= it.end + 30),
+                "fell quiet during {firing:?}: {context}"
             );
         }
         let is_held = |it: &&Value| {

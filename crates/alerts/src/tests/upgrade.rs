@@ -79,10 +79,12 @@ fn a_group_that_now_has_more_labels_has_not_fallen_silent() {
         keys: ["cart", "eu"].map(|it| Some(it.into())).into(),
         value: Some(9.0),
         is_kept: true,
+        skipped: 0,
         is_kept_without_rows: true,
     };
     let table = Table {
         snapshot: 0,
+        muted: Vec::new(),
         trend: stratum_search::Trend::Rises,
         keys: vec!["service".into(), "zone".into()],
         measure: "count".into(),

@@ -267,6 +267,11 @@ impl SearchContext {
         matches!(self.watch, Some(Watch::Preview(_)))
     }
 
+    /// The mutes for which its answer may lack logs.
+    pub fn muted(&self) -> Vec<Muted> {
+        self.queries.muted()
+    }
+
     /// Whether its answer would be marked as stale or partial.
     pub fn may_lack_rows(&self) -> bool {
         self.stale || self.partial || self.has_partial_try.load(Relaxed)

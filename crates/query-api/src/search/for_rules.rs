@@ -31,7 +31,7 @@ pub async fn table_for_rules(
         ));
     }
     let snapshot = context.snapshot.map_or(0, |it| it.0);
-    let muted = context.queries.muted().into_iter().map(|it| Mute {
+    let muted = context.muted().into_iter().map(|it| Mute {
         service: it.service,
         level: it.level,
         from: it.from,

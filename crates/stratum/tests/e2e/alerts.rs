@@ -254,7 +254,7 @@ async fn silence_and_hidden_groups_are_judged_whatever_the_steps() {
         (
             "| stats count() by service | sort -count | limit 1",
             &no_data,
-            &[],
+            &["batch", "pay"],
         ),
         ("service:pay | stats count() / 4", &no_data, &["-"]),
         (
@@ -414,8 +414,15 @@ async fn a_long_preview_of_a_rate_or_a_sum_finds_each_burst() {
         .flat_map(|(at, count)| time + at..time + at + count);
     let lines = times.map(|it| log(it, r#"{"v": -5}"#));
     bed.store(&logs_of("cart", lines)).await;
-    for (query, side, limit) in [("count() / 300", "above", 0), ("sum(v)", "below", 1)] {
-        let rule = json!({ "query": format!("| stats {query}"), "window": "5m", "every": "30s", side: limit });
+    // A sum that is too low fires on until it has a value again.
+    let healthy = [13, 491].map(|it| log(time + it * MINUTE / 2 - 1, r#"{"v": 9}"#));
+    bed.store(&logs_of("healed", healthy)).await;
+    let rules = [
+        ("service:cart | stats count() / 300", "above", 0),
+        ("| stats sum(v)", "below", 1),
+    ];
+    for (query, side, limit) in rules {
+        let rule = json!({ "query": query, "window": "5m", "every": "30s", side: limit });
         let asking = bed.client(0).post("/api/v1/alerts/preview");
         let asking = asking.json(&json!({ "rule": rule, "from": "now-1d" }));
         let preview: Value = asking.send().await.unwrap().json().await.unwrap();
@@ -426,4 +433,65 @@ async fn a_long_preview_of_a_rate_or_a_sum_finds_each_burst() {
         let expected = [1, 13, 481, 491].map(|it| it * MINUTE / 2);
         assert_eq!(Vec::from_iter(times), expected, "{query}");
     }
+}
+
+#[tokio::test]
+async fn a_services_bare_numbers_are_not_lost_among_anothers_durations() {
+    let bed = Bed::single().await;
+    let time = now() - 5_000_000_000;
+    for (service, value, count) in [("billing", "5000", 1), ("search", "12ms", 3)] {
+        let line = |it| crate::search::line(time + it, "info", "done", &[("duration", value)]);
+        bed.store(&logs_of(service, (0..count).map(line))).await;
+    }
+    let rule = |filter: &str, steps: &str| {
+        let query = format!("{filter} | stats max(duration) {steps}");
+        json!({ "query": query, "window": "1h", "every": "1s", "above": 1000 })
+    };
+    let file = json!({ "alerts": {
+        "all": rule("", "by service"),
+        "billing": rule("service:billing", ""),
+        "search": rule("service:search", ""),
+    } });
+    let applied = apply(bed.client(0).url(), "all.json", &file.to_string()).await;
+    assert!(applied.status.success(), "{applied:?}");
+    let rules = async || get(bed.client(0), "/api/v1/alerts").await["rules"].take();
+    let are_judged = |it: &Value| (0..3).all(|rule| it[rule]["state"] != "new");
+    let rules = eventually("the rules are evaluated", rules, are_judged).await;
+    assert_eq!(rules[0]["state"], "failing", "{rules}");
+    let summaries = [1, 2].map(|it| &rules[it]["firing"][0]["summary"]);
+    let expected = ["5000 is above 1000, over 1h", "12ms is above 1µs, over 1h"];
+    assert_eq!(summaries, expected);
+}
+
+#[tokio::test]
+async fn a_rule_with_gaps_between_its_windows_is_saved_with_a_warning() {
+    let bed = Bed::single().await;
+    for (window, warns) in [("59s", true), ("1m", false)] {
+        let rule =
+            json!({ "query": "| stats count()", "window": window, "every": "60s", "above": 1 });
+        let applied = apply(bed.client(0).url(), "errors.json", &rule.to_string()).await;
+        let said = String::from_utf8_lossy(&applied.stderr);
+        assert!(applied.status.success(), "{said}");
+        assert_eq!(said.contains("shorter than its `every`"), warns, "{said}");
+    }
+}
+
+#[tokio::test]
+async fn a_rules_state_and_its_alert_name_a_mute() {
+    let bed = Bed::single().await;
+    let client = bed.client(0);
+    log_lines(&bed, "cart", 17, 1).await;
+    let mute = json!({ "service": "cart", "level": "info", "for": "1h" });
+    let muted = client.post("/api/v1/mutes").json(&mute).send().await;
+    muted.unwrap().error_for_status().unwrap();
+    let query = "| stats count_if(level:error) / count() by service";
+    let rule = json!({ "query": query, "window": "1h", "every": "1s", "above": 0.5 });
+    apply(client.url(), "share.json", &rule.to_string()).await;
+    let state = async || get(client, "/api/v1/alerts").await["rules"][0].take();
+    let state = eventually("it names the mute", state, |it| {
+        it["muted"][0]["level"] == "info"
+    })
+    .await;
+    let summary = "1 is above 0.5, over 1h, while the logs of cart up to info were muted";
+    assert_eq!(state["firing"][0]["summary"], summary);
 }
