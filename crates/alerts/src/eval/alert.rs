@@ -174,7 +174,7 @@ impl Alert {
             group: self.group,
             began: self.began,
             ended: self.ended?,
-            ended_by: if self.fires() { 0 } else { self.ended_by },
+            ended_by: self.ended_by,
             labels: group_of(&self.labels),
         })
     }

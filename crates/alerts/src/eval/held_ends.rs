@@ -37,7 +37,7 @@ impl RuleState {
     /// Has the `alert` end `at` for the time being. Returns it, to be kept among the `ended`.
     pub fn with_held_end(&mut self, rule: &Rule, mut alert: Alert, at: Nanos, now: Nanos) -> Alert {
         self.forget_held_end(&alert);
-        (alert.ended, alert.ended_by) = (Some(at), self.author);
+        (alert.ended, alert.ended_by) = (Some(at), 0);
         alert.end_held_until = Some(now + rule.every() + SLACK);
         self.past.extend(alert.as_past());
         self.changes += 1;
@@ -46,7 +46,7 @@ impl RuleState {
 
     pub fn release(&mut self, mut alert: Alert) {
         self.forget_held_end(&alert);
-        alert.end_held_until = None;
+        (alert.ended_by, alert.end_held_until) = (self.author, None);
         self.keep_ended(alert);
     }
 
@@ -62,6 +62,17 @@ impl RuleState {
         // A clock that was ahead must not hold an end until that time comes.
         let held = now + 1..now + rule.every() + SLACK + 10 * MINUTE;
         self.release_ends(|it| it.end_held_until.is_some_and(|it| !held.contains(&it)));
+    }
+
+    /// A copy that is `behind` may have seen more of the late rows that prolong an alert.
+    pub fn take_later_ends(&mut self, behind: &Self) {
+        let twins = HashMap::<_, _>::from_iter(behind.held().map(|it| (it.key(), it)));
+        for alert in self.ended.iter_mut().filter(|it| it.fires()) {
+            if let Some(&twin) = twins.get(&alert.key()).filter(|it| it.ended > alert.ended) {
+                (alert.ended, alert.end_held_until) = (twin.ended, twin.end_held_until);
+                self.changes += 1;
+            }
+        }
     }
 
     pub fn take_held(&mut self) -> HeldEnds {

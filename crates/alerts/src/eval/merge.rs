@@ -85,7 +85,9 @@ impl RuleState {
         self.start_again(&other, was_behind);
         self.take_unevaluated_firings(&other);
         self.take_earlier_starts(&other);
+        self.take_later_ends(&other);
         self.note_later_starts(&other, now);
+        self.end_again(&other);
         self.end_others(&other, was_behind, &by_ahead, now);
         self.past.extend(other.past);
         was_ahead || has_more_marks || self.changes != changes
@@ -133,7 +135,7 @@ impl RuleState {
         let mut is_resent = false;
         for alert in self
             .alerts_mut()
-            .filter(|it| it.fires() && resolved.contains(&it.group))
+            .filter(|it| it.ended.is_none() && resolved.contains(&it.group))
         {
             let twin = firing.get(&alert.identity()).copied();
             let before = alert.receipts.len();
@@ -145,6 +147,18 @@ impl RuleState {
             }
         }
         self.changes += u64::from(is_resent);
+        // One whose end is only held is over instead. If late rows go on prolonging it, it fires anew.
+        self.release_ends(|alert| {
+            let is_heard = |twin: &&Alert| {
+                alert
+                    .receipts
+                    .iter()
+                    .all(|it| twin.receipt(&it.receiver).is_some())
+            };
+            let mut ends = behind.past_of(alert.group);
+            ends.any(|it| it.ended_by != 0 && it.ended > alert.began)
+                && !firing.get(&alert.identity()).is_some_and(is_heard)
+        });
     }
 
     /// This node sends each end once, though it has now taken over a copy in which that is still owed.
@@ -242,6 +256,25 @@ impl RuleState {
         self.changes += u64::from(is_later);
     }
 
+    /// Has those ends sent again after which the owner of a copy that is `behind` has sent the start alone.
+    fn end_again(&mut self, behind: &Self) {
+        let twins = HashMap::<_, _>::from_iter(behind.ended.iter().map(|it| (it.as_past(), it)));
+        for alert in &mut self.ended {
+            let Some(twin) = twins.get(&alert.as_past()) else {
+                continue;
+            };
+            for own in alert.receipts.iter_mut().filter(|it| it.has_end) {
+                let theirs = twin.receipt(&own.receiver);
+                if let Some(theirs) =
+                    theirs.filter(|it| !it.has_end && it.last_start > own.last_start)
+                {
+                    (own.last_start, own.has_end) = (theirs.last_start, false);
+                    self.changes += 1;
+                }
+            }
+        }
+    }
+
     /// The last window in which one of its alerts is known to fire. It may have that from a rival.
     pub fn last_seen(&self, alert: &Alert) -> Nanos {
         let measured = alert.measured.map_or(0, |[_, end]| end);
@@ -283,33 +316,27 @@ impl RuleState {
                 && !(self.past_of(alert.group)).any(|it| it.ended_by != 0 && is_own(it))
         };
         let lasting = HashSet::<_>::from_iter(self.held().map(Alert::key));
-        // This copy has released the very end that the other still holds, or a later one.
-        let is_released = |alert: &Alert| {
-            (self.past_of(alert.group)).any(|it| {
-                (it.began, it.ended_by) == (alert.began, alert.ended_by)
-                    && Some(it.ended) >= alert.ended
-            })
-        };
         let others = behind.alerts().filter(|alert| {
             match (alert.as_past(), firing.get(&alert.identity())) {
-                _ if lasting.contains(&alert.key()) => false,
+                _ if alert.fires() && lasting.contains(&alert.key()) => false,
                 (None, successor) => successor.is_none() || is_separate(alert),
                 (Some(_), Some(&began)) if began == alert.began => false,
-                (Some(_), _) if alert.fires() => was_own || !is_released(alert),
+                (Some(_), _) if alert.fires() => true,
                 (end, _) if held.contains(&(alert.key(), end)) => false,
                 // Another's end is taken only once, or two owners would hand it back and forth for ever.
                 (Some(end), _) => was_own || !self.past.contains(&end),
             }
         });
         for mut alert in Vec::from_iter(others.cloned()) {
+            if alert.fires() {
+                (alert.ended_by, alert.end_held_until) = (self.author, None);
+            }
             if alert.ended.is_none() {
-                alert.ended_by = self.author;
                 alert.ended = Some(alert.began.max(match alert.cause {
                     Cause::Condition => self.end_of(&alert, behind),
                     Cause::Failure => now,
                 }));
             }
-            alert.end_held_until = None;
             announced.vouch_for(&mut alert);
             self.keep_ended(alert);
         }

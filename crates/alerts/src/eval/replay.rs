@@ -367,24 +367,21 @@ impl RuleState {
         }
     }
 
-    /// Whether it prolongs an alert whose end was sent, up to a window that lies wholly after that end.
+    /// Whether it prolongs an alert whose end was sent, up to a window that lies wholly after that end, and leads to
+    /// no later alert.
     fn outlasts_its_end(&self, rule: &Rule, late: &LateAlert) -> bool {
-        let past = || {
-            self.past_of(late.alert.group)
-                .filter(|it| it.began <= late.ended)
+        let past = || self.past_of(late.alert.group);
+        let prolonged = |end: Nanos| {
+            past().fold(end, |end, it| match it.began <= end {
+                true => end.max(it.ended),
+                false => end,
+            })
         };
-        let Some(sent) = past()
-            .filter(|it| it.ended_by != 0)
-            .map(|it| it.ended)
-            .max()
-        else {
-            return false;
-        };
-        let prolonged = past().fold(sent, |end, it| match it.began <= end {
-            true => end.max(it.ended),
-            false => end,
-        });
-        (sent..=prolonged).contains(&late.alert.began)
-            && late.ended - rule.every() >= sent + rule.definition.window.0
+        let sent = past().filter(|it| it.ended_by != 0 && it.began <= late.ended);
+        sent.map(|it| it.ended).max().is_some_and(|sent| {
+            (sent..=prolonged(sent)).contains(&late.alert.began)
+                && late.ended - rule.every() >= sent + rule.definition.window.0
+                && prolonged(late.ended) == late.ended
+        })
     }
 }

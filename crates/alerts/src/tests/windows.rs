@@ -24,13 +24,13 @@ async fn late_records_fire_once_however_late_and_in_however_many_parts() {
         let _node = world.start("a");
         world.until(stored as u64 + 300).await;
         let mut heard = world.heard();
-        // The first part may fire in the newest window, and then again with its earlier start.
+        // Parts that were stored by the time that it was raised have it sent again at once, with an earlier start.
         if let [first, again, _] = &world.notices()[..] {
             let received = world.received.lock();
-            let mut sent = received.iter().filter(|it| it.2["alerts"][0] == *again);
-            let second_part = ORIGIN + (stored + 12) * stratum_model::SECOND;
+            let sent = |notice: &Value| received.iter().find(|it| it.2["alerts"][0] == *notice);
+            let pause = sent(again).unwrap().1 - sent(first).unwrap().1;
             assert!(time_of(&again["startsAt"]) < time_of(&first["startsAt"]));
-            assert!(sent.all(|it| it.1 < second_part), "for {hold}, at {stored}");
+            assert!(pause < 6 * stratum_model::SECOND, "for {hold}, at {stored}");
             heard.dedup();
         }
         let expected = ["firing busy cart", "resolved busy cart"];

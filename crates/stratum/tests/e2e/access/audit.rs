@@ -452,3 +452,19 @@ async fn the_event_of_a_batch_of_calls_has_what_each_asked() {
     let long = vec![call(&"a ".repeat(5000)); 5];
     assert_eq!(status(ann.post("/mcp").json(&long)).await, 400);
 }
+
+#[tokio::test]
+async fn asking_who_asked_says_that_it_needs_sign_on() {
+    let bed = Bed::single().await;
+    let mut audit = tokio::process::Command::new(crate::bed::BINARY);
+    audit.args([
+        "audit",
+        "--asked-for",
+        "user_4821",
+        "--url",
+        bed.client(0).url(),
+    ]);
+    let done = audit.env("no_proxy", "127.0.0.1").output().await.unwrap();
+    let said = String::from_utf8_lossy(&done.stderr);
+    assert!(said.contains("--asked-for needs sign-on"), "{said}");
+}
