@@ -168,6 +168,7 @@ These eight, in order, explain why Stratum has its shape.
 | [suspects.md](suspects.md), [steps-and-patterns.md](steps-and-patterns.md) | naming the cause of a spike; pipes, patterns and relations within one scan |
 | [suspects-at-the-defaults.md](suspects-at-the-defaults.md) | finding the cause in any range that holds the incident |
 | [alerts-close-the-past.md](alerts-close-the-past.md), [alerts-delivery.md](alerts-delivery.md) | why an edit closes a rule's past, and what thousands of seeds found; repeated ends and templates |
+| [alerts-late-records-correct.md](alerts-late-records-correct.md) | why the end of a late alert is held, why silence waits after an outage, and how a failure outlives its node |
 | [alerts-after-a-kill.md](alerts-after-a-kill.md) | why each window's result is written, why a new owner asks Alertmanager what it has, and how strict the models are |
 | [saved-documents.md](saved-documents.md), [alerts.md](alerts.md), [alerts-by-name.md](alerts-by-name.md) | where dashboards and rules are kept; alerts without a lease, and their redesign after thirty bugs |
 | [own-traces.md](own-traces.md) | How Stratum traces itself |
