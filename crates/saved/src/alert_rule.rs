@@ -76,7 +76,7 @@ impl AlertRule {
 
 impl Document for AlertRule {
     const KIND: Kind = Kind::Alerts;
-    const EXAMPLE: &str = r#"{"query": "level:error | stats count() by service", "window": "5m", "every": "30s", "above": 100}"#;
+    const EXAMPLE: &str = r#"{"query": "level>=error | stats count() by service", "window": "5m", "every": "30s", "above": 100}"#;
 
     fn check(&self) -> Result<(), Invalid> {
         let search = compile(self.signal, &self.query, &self.filters)?;

@@ -13,7 +13,7 @@ The old labels were looked up among the new groups, and a miss was taken for an 
 The new search is run on the window of the group's last rows. The groups there that agree on the shared labels inherit its silence and its wait. If the rows have expired, the group keeps the labels that remain. Each series stores the start of that window: the simulation showed that the rule's `window` cannot stand in for it, since an earlier edit may have shortened that.
 
 ## Cost
-A regrouping runs one search for each window in which some group was last seen, before the rule's next evaluation.
+A regrouping runs one search for each window in which some group was last seen, before the rule's next evaluation. A group is still forgotten if its rows have expired and none of its labels remains.
 
 ## Checks
 The test failed before the fix. The outside script was reported broken on 2d182926, and was seen to hold afterwards.

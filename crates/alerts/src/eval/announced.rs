@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use stratum_model::Nanos;
 
 use super::{
-    alert::{Alert, Receipt},
+    alert::{Alert, Cause, Receipt},
     labels::group_of,
     state::RuleState,
 };
@@ -21,6 +21,8 @@ pub struct Announced<'r> {
 struct Delivery {
     /// The earliest that it was given. No end was sent before that time.
     ended: Option<Nanos>,
+    /// The latest. An end that is later still has not been heard.
+    last_ended: Option<Nanos>,
     /// `None` once every receiver has had its start and its end.
     receipts: Option<Vec<Receipt>>,
 }
@@ -35,6 +37,7 @@ impl<'r> Announced<'r> {
         for it in copy.past.iter().filter(|it| it.ended_by != 0) {
             let delivery = alerts.entry((it.group, it.labels, it.began)).or_default();
             delivery.ended.get_or_insert(it.ended);
+            delivery.last_ended = Some(it.ended);
         }
         for alert in copy.alerts() {
             let delivery = alerts.entry(key_of(alert)).or_default();
@@ -47,7 +50,12 @@ impl<'r> Announced<'r> {
     ///
     /// Its end is still owed to a receiver that may have been sent its start after this copy's end.
     pub fn vouch_for(&self, alert: &mut Alert) -> bool {
-        let Some(Delivery { ended, receipts }) = self.alerts.get(&key_of(alert)) else {
+        let Some(Delivery {
+            ended,
+            last_ended,
+            receipts,
+        }) = self.alerts.get(&key_of(alert))
+        else {
             return false;
         };
         let (delivered, mut is_new) = (
@@ -58,6 +66,8 @@ impl<'r> Announced<'r> {
             },
             false,
         );
+        let lasted_longer =
+            alert.cause == Cause::Condition && last_ended.is_some() && alert.ended > *last_ended;
         for receiver in self.receivers {
             let known = receipts.as_ref().map_or(Some(&delivered), |all| {
                 all.iter()
@@ -72,7 +82,7 @@ impl<'r> Announced<'r> {
             let own = alert.confirm(receiver, known.since);
             own.held_until = own.held_until.or(known.held_until);
             let precedes_end = own.last_start.is_some() && own.last_start < *ended;
-            own.has_end |= known.has_end && (is_unsent || precedes_end);
+            own.has_end |= known.has_end && !lasted_longer && (is_unsent || precedes_end);
             is_new |= before != Some(own.has_end);
         }
         is_new

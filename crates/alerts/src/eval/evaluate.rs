@@ -26,7 +26,7 @@ const FIRING_MAX: usize = 5_000;
 /// Of one rule's alerts, each of which repeats its link, labels and description. One that has long ones may have fewer.
 const REPEATED_BYTES_MAX: usize = 2 << 20;
 /// With those that are only pending, or are watched for falling silent.
-const SERIES_MAX: usize = 20_000;
+pub const SERIES_MAX: usize = 20_000;
 /// A group whose silence has fired for so long is taken to be gone for good, as a replaced pod is. A service never is,
 /// nor are the groups of one that has no rows at all.
 const SILENCE_MAX: Nanos = DAY;

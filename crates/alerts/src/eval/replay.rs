@@ -207,23 +207,25 @@ impl RuleState {
     }
 
     /// A group that is healthy in a past window has met the condition only since the next one.
-    fn shorten_waits(&mut self, rule: &Rule, reading: &Reading, end: Nanos) {
+    pub fn shorten_waits(&mut self, rule: &Rule, reading: &Reading, end: Nanos) {
         let has_waited =
             |it: &Series| it.firing.is_none() && it.breached.is_some_and(|it| it <= end);
         if end >= self.evaluated || !self.series.iter().any(has_waited) {
             return;
         }
-        let healthy = reading.rows.iter().filter(|row| {
-            row.value.is_some()
-                && breach_of_row(rule, reading, row).is_none()
-                && !is_inconclusive(rule, reading, row.value, true)
-        });
-        let healthy = HashSet::<_>::from_iter(healthy.map(|it| reading.labels(it)));
-        let has_data = reading.rows.iter().any(|it| it.value.is_some());
+        let rows = reading.rows.iter().filter(|it| it.value.is_some());
+        let rows = HashMap::<_, _>::from_iter(rows.map(|it| (reading.labels(it), *it)));
         for series in self.series.iter_mut().filter(|it| has_waited(it)) {
-            // Such a one waits for the silence of all groups.
-            let is_of_all = series.labels.is_empty() && series.seen == 0 && reading.is_grouped();
-            if healthy.contains(&borrowed(&series.labels)) || is_of_all && has_data {
+            let is_healthy = match rows.get(&borrowed(&series.labels)) {
+                Some(row) => {
+                    breach_of_row(rule, reading, row).is_none()
+                        && !is_inconclusive(rule, reading, row.value, true)
+                }
+                None if !rule.minds_silence() => reading.loss.is_none(),
+                // Such a one waits for the silence of all groups.
+                None => series.labels.is_empty() && series.seen == 0 && !rows.is_empty(),
+            };
+            if is_healthy {
                 series.breached = Some(end + rule.every());
             }
         }

@@ -62,6 +62,7 @@ pub async fn preview(
     };
     let (mut ends, mut has_gaps) = (BTreeSet::from_iter(multiples(from - 1, to, step)), false);
     if step > every {
+        ends.extend(multiples(from - 1, to, every).next());
         let mut found = BTreeSet::new();
         let search = crossings(node, rule, from - 1, to, &mut found);
         has_gaps = timeout(CROSSINGS_TIMEOUT, search).await != Ok(Some(()));

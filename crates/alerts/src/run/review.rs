@@ -1,12 +1,15 @@
-//! Finds out what an edit of a rule's search has made of the groups that the rule watches for silence.
+//! Finds out what an edit has made of the groups that a rule remembers.
 //!
-//! The new search is asked for the times in which each group last had rows. The group then
+//! The new search is asked for the times in which each group that is watched for silence last had rows.
+//! The group then
 //!
 //! - is *kept*, if the search still lists it,
 //! - has *heirs*, if those rows now come under other labels, which take over its silence and its wait for `for`,
 //! - or is *excluded*: it has not fallen silent, since the rule no longer reads it.
 //!
 //! If the rows may have expired, only the name of its service can exclude it.
+//!
+//! A wait for `for` goes on through any edit only as far back as the new condition has held.
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
@@ -21,7 +24,9 @@ use stratum_search::GroupValue;
 use super::searcher::Searcher;
 use crate::{
     eval::{
+        evaluate::SERIES_MAX,
         labels::{borrowed, owned, value_of_label},
+        memory::Reservation,
         reading::{Reading, Readings},
         rule::{Rule, question},
         state::{RuleState, Series},
@@ -46,10 +51,39 @@ struct Review<'r> {
     results: HashMap<Labels, Option<bool>>,
     /// New groups, and old ones whose rows may come back under more labels.
     heirs: BTreeMap<Labels, Series>,
+    /// For each old group, the heir that it gets if its last rows cannot be read: one with the labels that remain.
+    fallbacks: HashMap<Labels, Series>,
 }
 
-/// Does nothing unless the rule's search has been edited.
-pub async fn review_groups(searcher: &Searcher, member: &Member) -> Result<(), SearchError> {
+/// Does nothing unless the rule's condition has been edited, and is yet to be evaluated.
+pub async fn review(searcher: &Searcher, member: &Member) -> Result<(), SearchError> {
+    review_groups(searcher, member).await?;
+    review_waits(searcher, member).await
+}
+
+/// Searches the windows of the waits, newest first.
+async fn review_waits(searcher: &Searcher, member: &Member) -> Result<(), SearchError> {
+    let (rule, mut end) = (&*member.rule, Nanos::MAX);
+    while let Some(Some(next)) = member.with(|state, _| {
+        let before = rule.last_end(end.min(state.evaluated) - 1);
+        let is_waited_for = |it: &Series| it.breached <= Some(before);
+        (!state.is_evaluated && state.pending().any(is_waited_for)).then_some(before)
+    }) {
+        end = next;
+        let look = |member: &Member, reading: &Reading| {
+            member.with(|state, _| state.shorten_waits(rule, reading, end));
+        };
+        match searcher.read(&[member], end, look).await.pop() {
+            Some((_, error)) if error.is_passing() => return Err(error),
+            // Better a page too early than none.
+            Some(_) => break,
+            None => {}
+        }
+    }
+    Ok(())
+}
+
+async fn review_groups(searcher: &Searcher, member: &Member) -> Result<(), SearchError> {
     let rule = &*member.rule;
     let seen_by = Some((rule.selection, rule.definition.window.0));
     let edited = member.with(|state, _| {
@@ -75,11 +109,15 @@ pub async fn review_groups(searcher: &Searcher, member: &Member) -> Result<(), S
         expired_before: rule.cuts(&expired).max(),
         results: HashMap::new(),
         heirs: BTreeMap::new(),
+        fallbacks: HashMap::new(),
     };
     review.run(series).await?;
-    member.with(|state, _| {
+    member.with(|state, memory| {
         state.seen_by = seen_by;
-        review.apply(state);
+        if !review.apply(state, memory) {
+            let why = "it has too many groups since its edit, and may have forgotten silent ones";
+            state.fail(rule, why, node.now().unwrap_or(state.evaluated));
+        }
     });
     Ok(())
 }
@@ -107,8 +145,11 @@ impl Review<'_> {
         let of_whole = of_whole.filter(|_| !rule.group_fields.is_empty());
         // An heir of several groups has been silent only since the last of them.
         for (times, batch) in of_whole.into_iter().chain(batches).collect_vec() {
-            if let Some(table) = self.search(times.start, times.end).await? {
-                self.find_heirs(batch, &Readings::new(&table, rule).of(rule), &times);
+            match self.search(times.start, times.end).await? {
+                Some(table) => {
+                    self.find_heirs(batch, &Readings::new(&table, rule).of(rule), &times)
+                }
+                None => batch.iter().for_each(|it| self.fall_back(&it.labels)),
             }
         }
         Ok(())
@@ -144,25 +185,29 @@ impl Review<'_> {
                 self.results.insert(labels.clone(), result);
                 continue;
             }
-            let remaining = shared_labels(labels, reading);
-            let is_readable = !self.excludes(labels);
-            if is_readable && self.expired_before > Some(self.last_window(series).start) {
-                let has_every_label =
-                    series.has_every_label && remaining.len() == reading.label_count();
-                let heir = series.heir(remaining.clone(), has_every_label);
-                self.heirs
-                    .extend((!remaining.is_empty()).then(|| (remaining.clone(), heir)));
-                if remaining != *labels {
-                    self.results.insert(labels.clone(), None);
-                }
-            } else {
-                self.results.insert(labels.clone(), None);
+            self.results.insert(labels.clone(), None);
+            if self.excludes(labels) {
+                continue;
             }
-            if is_readable && [labels.len(), reading.label_count()] != [remaining.len(); 2] {
+            let remaining = shared_labels(labels, reading);
+            let is_whole = remaining.len() == reading.label_count();
+            if !is_whole || remaining.len() < labels.len() {
                 regrouped.push(series);
+            }
+            if !remaining.is_empty() {
+                let heir = series.heir(remaining, series.has_every_label && is_whole);
+                self.fallbacks.insert(labels.clone(), heir);
+            }
+            if self.expired_before > Some(self.last_window(series).start) {
+                self.fall_back(labels);
             }
         }
         regrouped
+    }
+
+    fn fall_back(&mut self, group: &Labels) {
+        let heir = self.fallbacks.remove(group);
+        self.heirs.extend(heir.map(|it| (it.labels.clone(), it)));
     }
 
     /// The `reading` is of the `times` in which the `groups` last had rows.
@@ -188,14 +233,15 @@ impl Review<'_> {
                 {
                     self.heirs.remove(&shared);
                 }
-                self.results.insert(parent.labels.clone(), None);
                 let heir = Series {
                     seen: times.end,
                     seen_from: Some(times.start),
                     is_dropped_without_rows: !row.is_kept_without_rows,
                     ..parent.heir(labels.clone(), true)
                 };
-                self.heirs.insert(labels.clone(), heir);
+                if self.heirs.len() <= SERIES_MAX || self.heirs.contains_key(&labels) {
+                    self.heirs.insert(labels.clone(), heir);
+                }
             }
         }
     }
@@ -207,7 +253,9 @@ impl Review<'_> {
         matches!(value_of_label(name.and_then(|it| labels.get(it))), GroupValue::Whole(it) if rule.excludes(it))
     }
 
-    fn apply(mut self, state: &mut RuleState) {
+    /// Returns whether there was room for all the heirs.
+    fn apply(mut self, state: &mut RuleState, memory: &mut Reservation) -> bool {
+        let mut has_room = self.heirs.len() <= SERIES_MAX;
         for series in &mut state.series {
             if let Some(heir) = self.heirs.remove(&series.labels) {
                 (series.has_every_label, series.is_excluded) = (heir.has_every_label, false);
@@ -216,7 +264,13 @@ impl Review<'_> {
                 series.is_dropped_without_rows = result == Some(false);
             }
         }
-        state.series.extend(self.heirs.into_values());
+        for heir in self.heirs.into_values() {
+            match memory.try_grow(heir.bytes()) {
+                true => state.series.push(heir),
+                false => has_room = false,
+            }
+        }
+        has_room
     }
 }
 

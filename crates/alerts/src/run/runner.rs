@@ -13,7 +13,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::{late, review::review_groups, searcher::Searcher, sharing::Sharing};
+use super::{late, review::review, searcher::Searcher, sharing::Sharing};
 use crate::{
     eval::{alert::Alert, reading::Reading, rule::Rule, state::FAILURE_GRACE},
     node::SearchError,
@@ -166,7 +166,7 @@ impl Runner<'_> {
     ) -> Vec<(&'m Member, SearchError)> {
         let (mut ready, mut errors, mut repeated) = (Vec::new(), Vec::new(), HashSet::new());
         for &member in due {
-            match review_groups(self.searcher, member).await {
+            match review(self.searcher, member).await {
                 Ok(()) => ready.push(member),
                 Err(error) => errors.push((member, error)),
             }

@@ -584,3 +584,21 @@ async fn a_wait_that_an_overload_has_interrupted_fires_despite_an_edit() {
     heard.retain(|it| it.contains("busy"));
     assert_eq!(heard, ["firing busy cart", "resolved busy cart"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_wait_goes_on_through_an_edit_only_as_far_as_the_new_condition_has_held() {
+    let rule = |service, above| {
+        let query = format!("service:{service} | stats count()");
+        json!({ "query": query, "above": above, "for": "3m", "window": "10s" })
+    };
+    for (service, above, began) in [("cart", 6, 290), ("pay", 5, 420), ("cart", 15, 400)] {
+        let world = World::new(&[("cart", 100..900), ("cart", 210..900), ("pay", 230..900)]);
+        world.save("busy", rule("cart", 5)).await;
+        let _node = world.start("a");
+        world.until(265).await;
+        world.save("busy", rule(service, above)).await;
+        world.until(500).await;
+        let start = super::simulation::second(&world.notices()[0]["startsAt"]);
+        assert_eq!(start, began, "{service} above {above}");
+    }
+}

@@ -567,3 +567,16 @@ async fn a_mute_is_named_in_the_starts_ends_and_states_that_it_concerns() {
     assert_eq!(states[0]["muted"][0]["service"], "cart");
     assert_eq!(states[1]["muted"], json!([]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_long_preview_evaluates_its_first_window() {
+    let node = TestNode(World::new(&[]), String::new());
+    let rule = AlertRule::parse(&with_defaults(json!({ "below": 1 })).to_string()).unwrap();
+    let (from, to) = (ORIGIN + 1, ORIGIN + stratum_model::DAY);
+    let would = json!(
+        preview(&node, Tenant::default(), rule, from, to)
+            .await
+            .unwrap()
+    );
+    assert_eq!(super::simulation::second(&would["alerts"][0]["began"]), 10);
+}
