@@ -66,4 +66,4 @@ A seed is a poor regression test: any change of timing deals it other faults. So
 
 With the first two of those fixed, seeds 900 to 2899 ran with and without pauses. Six of the 4,000 runs failed, and they are the other new ones above. All six pass now, and CI runs them. The 4,000 were not run again after those last fixes.
 
-[KN48](bugs/KN48-a-run-missed-17-alerts.md)'s 17 missed alerts stay unexplained. That build had no merges, and its logs are gone. It evaluated each window once and gave windows up after timeouts, and either would explain them.
+[KN48](bugs/fixed/KN48-a-run-missed-17-alerts.md)'s 17 missed alerts stay unexplained. That build had no merges, and its logs are gone. It evaluated each window once and gave windows up after timeouts, and either would explain them.

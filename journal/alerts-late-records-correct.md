@@ -36,4 +36,12 @@ A restart of all nodes is an outage in which no search fails, so a window that w
 
 `so_they_do_while_lines_steadily_come_late` adds lagging incidents to the faults of the first simulation. All runs without edits of the query now also demand that no firing goes on for a window after its last end that was heard. `field_simulation` redraws every field of two rules between outages of writes. Its first run failed 42 of 60 seeds, on a mistake in the new handling of regrouped rules.
 
-SEEDS
+The first 400 seeds with steady lateness found these:
+
+| seed | cause | now |
+|---|---|---|
+| 7 | A merge of two equal copies dropped the later of two held ends | It takes the later |
+| 43 | A replay that stopped at a known firing was raised anew with that stop as its end | One that leads to a later alert stays silent |
+| 301 | A rival's early end passed for the true one, which was then never sent. Seed 2224 of the first simulation has it too | A later end is sent |
+| 309 | An owner sent a start after its rival had sent the end of the same ended alert | The merge has the end sent again |
+| 326 | A webhook heard a start that a merge replaced before Alertmanager got it. Alertmanager had the same labels firing | Left: the check is stricter than the promise |

@@ -9,6 +9,12 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 - Once, on a very busy machine, a leader that had lost its peers was ready for 5.45 s ([seed 74050](lab-runs.md)).
 - `stddev` in a sliding window takes about eight times as long.
 - JSON members, and two distinct counts in one query, take 2 to 4 times as long as on c796b1d. `DISTINCT … LIMIT` reads every row.
+- An alert `by bucket(duration)` links to all buckets, and that of the value `a` also to the rows whose list has `a`.
+- A rule with an unquoted `-topic:orders/dlq` raises `StratumRuleFailed` in the windows that have `orders` and not that value, since [a search refuses that](../docs/search.md#likely-mistakes-are-refused). The advice speaks of `topic:5*`.
+- A node without the bucket raises `StratumRuleFailed` again and again for rules that its peers evaluate.
+- `stratum suspects` had the true service first in 15 of TrainTicket's 28 faults when the logs were loaded as files, without trace ids.
+- For lines that are 11 years old, a store that keeps 10 advises a new store with `--retention 10y`.
+- Kafka's indented list of settings was not joined, and 138 rows of its server log have no level.
 
 **From reading**
 - Not tried: upgrades from 62a37f9 and 646a48f, and JDBC.

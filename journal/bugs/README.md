@@ -293,7 +293,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN45](KN45-old-rows-keep-their-reading.md) | Rows of 0.1 keep their old reading until they expire | a stated limit |
 | [KN46](LI3-the-message-gives-the-time.md) | Lines of two programs can have the same bytes and mean other times or levels | proved impossible |
 | [KN47](fixed/KN47-timeouts-lose-a-firing.md) | Five minutes of timeouts lose a rule's firing | fixed |
-| [KN48](KN48-a-run-missed-17-alerts.md) | One run of the checker missed 17 alerts, for a cause that was not confirmed | not reproduced |
+| [KN48](fixed/KN48-a-run-missed-17-alerts.md) | One run of the checker missed 17 alerts, for a cause that was not confirmed | closed; never reproduced |
 | [KN49](N-a-frozen-leader-confirms-an-old-snapshot.md) | A node that is frozen with all its clocks can give a stale answer that is older than the limit | proved impossible |
 | [KN51](fixed/KN51-a-backups-secret-follows-the-catalog.md) | A backup's secret can follow the live catalog | fixed |
 | [KN52](KN52-a-killed-node-hides-a-change.md) | A killed node may have made a change unrecorded | partly fixed; the rest is a stated limit |
