@@ -7,6 +7,7 @@
 //! |---|---|
 //! | rules hide some classes | excludes them by service and level, which rollups and summaries can judge |
 //! | a purge has made counts stale | excludes those services, and another reads their rows |
+//! | a purge seeks rows that are past the grace period | reads them, since their derived objects may be gone |
 //!
 //! Mostly there is neither, and the request stays as it is.
 
@@ -112,7 +113,12 @@ struct Piece {
 /// Oldest first.
 fn pieces(snapshot: &Snapshot, tenant: &Tenant, request: ScanRequest) -> Vec<Piece> {
     let stale = |kind| snapshot.stale_regions(tenant, request.signal, kind);
-    let stale = stale(Kind::Rollup).chain(stale(Kind::Summary)).collect();
+    // Only a purge sees those rows.
+    let dropped = (snapshot.expired_before() < snapshot.dropped_before())
+        .then(|| Region::of_all_services([snapshot.dropped_times()].into_iter()));
+    let stale = (stale(Kind::Rollup).chain(stale(Kind::Summary)))
+        .chain(&dropped)
+        .collect();
     cut(
         snapshot.hidden_by_rules(tenant, request.signal),
         stale,

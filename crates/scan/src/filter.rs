@@ -45,6 +45,8 @@ pub(crate) struct Filter {
     /// Cheapest first.
     other_tests: Vec<Formula>,
     names_ids: bool,
+    /// Whether it reaches back to times whose indexes may have expired before their files.
+    pub(crate) is_before_indexes: bool,
     /// Whether its ids are sought in bodies as something other than plain words.
     pub(crate) seeks_hidden_ids: bool,
 }
@@ -106,6 +108,7 @@ impl Filter {
             trace_bloom: None,
             other_tests,
             names_ids,
+            is_before_indexes: false,
             seeks_hidden_ids,
         })
     }
@@ -174,7 +177,8 @@ impl Filter {
             KeyClass::Word => false,
         };
         let is_wide = || (self.services()).is_none_or(|it| it.len() > UNASKED_SERVICES_MAX.get());
-        let is_useful = self.seeks_ids() || self.condition.needs_key(is_wanted) && is_wide();
+        let is_useful = !self.is_before_indexes
+            && (self.seeks_ids() || self.condition.needs_key(is_wanted) && is_wide());
         let mut keys = match &self.condition {
             // Beside an id, the other tests' attributes would only name those services again.
             Condition::All(parts) if !self.names_ids && !is_wide() => {

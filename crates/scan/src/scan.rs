@@ -50,7 +50,9 @@ impl Scan {
         query.count_steps_of(&counters);
         request.times = query.unexpired(request.signal, request.times);
         let compiler = &mut Compiler::new(query.regexes.clone());
-        let filter = Arc::new(Filter::new(&request, compiler, &query.interrupt)?);
+        let mut filter = Filter::new(&request, compiler, &query.interrupt)?;
+        filter.is_before_indexes = query.snapshot.dropped_times().overlaps(request.times);
+        let filter = Arc::new(filter);
         let batcher = Arc::new(match request.output {
             Output::Rows(_) => {
                 let schema = request.schema().into();

@@ -61,7 +61,8 @@ pub fn advance_purges(
 /// retention rule, has begun to replace those objects.
 fn is_still_derived(snapshot: &Snapshot, tenant: &Tenant, purge: &Entry) -> bool {
     let kinds = [Kind::Index, Kind::Rollup, Kind::Summary];
-    iproduct!(kinds, purge.times.ranges()).any(|(kind, &times)| {
+    let times = (purge.times.ranges().iter().copied()).chain([snapshot.dropped_times()]);
+    iproduct!(kinds, times).any(|(kind, times)| {
         let mut objects = snapshot.entries(tenant, purge.signal, kind, times);
         objects.any(|it| it.rederiving == Some(Rederiving::Outgoing))
     })

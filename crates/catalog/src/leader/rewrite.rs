@@ -122,36 +122,28 @@ fn derive_again(snapshot: &Snapshot, input: &Entry, kind: Kind, rewrite: &Rewrit
     }
 }
 
-/// For a `purge` whose rows no file has any more. Merges and expiry may have taken those that were
-/// `dropped_before` its own rewrites did, and they leave derived objects as they are.
+/// For a `purge` whose rows no file has any more. Merges and expiry take the rows that were `dropped_before`, and
+/// leave derived objects as they are. So those may have rows that the purge would have found, or did find.
 pub fn derive_expired_again(draft: &mut impl Draft, purge: &Entry, dropped_before: Nanos) {
     let dropped = TimeRange::until(dropped_before.saturating_sub(1));
-    let times = purge
-        .times
-        .ranges()
-        .iter()
-        .map(|it| it.intersection(dropped));
-    let times = times.filter(|it| !it.is_empty()).collect_vec();
-    let Some(hull) = times.iter().copied().reduce(TimeRange::hull) else {
-        return;
+    draft.apply(drop_timelines(&draft.snapshot(), purge, &[dropped]));
+    let region = Region::of_all_services([dropped].into_iter());
+    let has_found_rows = |object: &Arc<Entry>| {
+        (purge.times.ranges().iter()).any(|it| object.times.overlaps(it.intersection(dropped)))
     };
-    draft.apply(drop_timelines(&draft.snapshot(), purge, &times));
-    let region = Region::of_all_services(times.iter().copied());
     for kind in [Kind::Index, Kind::Rollup, Kind::Summary] {
-        let mut days = BTreeMap::<_, Vec<_>>::new();
-        for object in draft
-            .snapshot()
-            .entries(&purge.object.tenant, purge.signal, kind, hull)
-        {
-            if times.iter().any(|&it| object.times.overlaps(it)) {
-                days.entry((object.class, object.times.hull().min / DAY))
-                    .or_default()
-                    .push(object);
+        let days = (draft.snapshot())
+            .entries(&purge.object.tenant, purge.signal, kind, dropped)
+            .into_grouping_map_by(|it| (it.class, it.times.hull().min / DAY))
+            .collect::<Vec<_>>();
+        for objects in BTreeMap::from_iter(days).into_values() {
+            // If each purge began that work again, a stream of them would keep all from being erased.
+            let is_under_way = (objects.iter())
+                .all(|it| it.rederiving == Some(Rederiving::Outgoing) && !has_found_rows(it));
+            if !is_under_way {
+                let marks = rederive::start(&draft.snapshot(), &objects);
+                draft.apply(with_stale(marks, objects, &region));
             }
-        }
-        for objects in days.into_values() {
-            let marks = rederive::start(&draft.snapshot(), &objects);
-            draft.apply(with_stale(marks, objects, &region));
         }
     }
 }

@@ -78,6 +78,14 @@ impl Snapshot {
         self.dropped_before
     }
 
+    /// The times before that. A file or a derived object may still have such rows, which the others lack.
+    pub fn dropped_times(&self) -> TimeRange {
+        match self.dropped_before.checked_sub(1) {
+            Some(last) => TimeRange::until(last),
+            None => TimeRange::EMPTY,
+        }
+    }
+
     /// Those that have any file.
     pub fn tenants(&self) -> impl Iterator<Item = &Tenant> {
         self.file_index.tenants()

@@ -2,6 +2,7 @@
 
 mod bulk;
 mod erasure;
+mod expired;
 mod masking;
 mod model;
 mod purges;
