@@ -112,12 +112,10 @@ pub(crate) struct Request {
     pub relies_on: Option<Clock>,
     /// The latest time of a record that was found too old.
     pub newest_too_old: Option<Nanos>,
-    /// When the retention rules were set by which a record was found too old.
-    pub relies_on_rules: Option<Version>,
+    /// When the retention rules were set by which a record was found too old, and the clock by which it was.
+    pub relies_on_rules: Option<(Version, Clock)>,
     /// The version of the tenant's masking by which it was decoded.
     pub masking_since: Version,
-    /// Whether they went by a time. Their floors rest on none.
-    pub has_time_of_rules: bool,
     /// What has been read of its stored rows since the last answer about its ids.
     pub findings: Findings,
     pub urgency: Urgency,
@@ -212,7 +210,10 @@ impl Intake {
         if let forbidden @ Err(_) = self.judge_service(origin) {
             return Ok(forbidden);
         }
-        Ok((self.judge(time)?).and_then(|()| self.judge_by_rules(time, origin, level)))
+        match self.judge(time)? {
+            Ok(()) => self.judge_by_rules(time, origin, level),
+            rejection => Ok(rejection),
+        }
     }
 
     /// What would become of the log if it had that time. Nothing is counted.
@@ -478,7 +479,7 @@ impl Intake {
         self.charge_with(self.identity.bytes_to_finish())?;
         let relies_on_rules = self
             .is_any_expired_by_rule
-            .then_some(self.expired.rules_since);
+            .then_some((self.expired.rules_since, self.clock));
         let Self {
             signal,
             identity,
@@ -530,7 +531,6 @@ impl Intake {
             relies_on: is_relied_on.then_some(clock),
             relies_on_rules,
             masking_since: rules.masking_since,
-            has_time_of_rules: clock.time_of_rules.is_some(),
             newest_too_old,
             memory,
         })
@@ -555,24 +555,26 @@ impl Intake {
         Ok(verdict)
     }
 
-    /// Counts a rejection too.
+    /// Likewise.
     fn judge_by_rules(
         &mut self,
         time: Nanos,
         origin: &Origin,
         level: impl Fn() -> Option<Level>,
-    ) -> Verdict {
+    ) -> Result<Verdict, WriteError> {
         if !self.is_expired_by_rule(time, origin, &level) {
-            return Ok(());
+            return Ok(Ok(()));
         }
         let (service, level) = (self.service_of(origin), level().map(Level::name));
         self.is_any_expired_by_rule = true;
-        let is_too_old = (self.expired.too_old.iter()).any(|it| it.covers(&service, level, time));
-        self.rejections.add(match is_too_old {
-            true => Rejection::TooOld,
-            false => Rejection::AmongDropped,
+        let [is_too_old, is_dropped] = [&self.expired.too_old, &self.expired.dropped]
+            .map(|all| all.iter().any(|it| it.covers(&service, level, time)));
+        self.rejections.add(match (is_too_old, is_dropped) {
+            (true, _) => Rejection::TooOld,
+            (false, true) => Rejection::AmongDropped,
+            (false, false) => return Err(WriteError::unavailable(AGE_IS_IN_DOUBT)),
         });
-        Err(Rejection::TooOld)
+        Ok(Err(Rejection::TooOld))
     }
 
     fn is_expired_by_rule(
@@ -709,7 +711,8 @@ mod tests {
     fn times_are_accepted_from_the_retention_to_a_day_ahead() {
         let clock = Clock {
             rules_since: Version(0),
-            time_of_rules: None,
+            rules_hide_by: 0,
+            rules_reject_by: 0,
             now: 100 * DAY,
             earliest: 100 * DAY,
             is_in_doubt: false,

@@ -48,9 +48,8 @@ impl RejectionCheck {
         if (request.relies_on.take()).is_some_and(|clock| clock.lags_behind(&confirmed)) {
             Err(WriteError::unavailable(CLOCK_WAS_BEHIND))
         } else if request.newest_too_old >= Some(confirmed.oldest_retryable)
-            || request.relies_on_rules.is_some_and(|it| {
-                it != confirmed.rules_since
-                    || request.has_time_of_rules && confirmed.time_of_rules.is_none()
+            || request.relies_on_rules.is_some_and(|(since, clock)| {
+                since != confirmed.rules_since || clock.rejects_early(&confirmed)
             })
         {
             Err(WriteError::unavailable(RETENTION_WAS_OUTDATED))

@@ -158,7 +158,7 @@ mod tests {
         assert!(head.rules.change(policy, Version(2)));
         for uptime in [0, 10, 20].map(Duration::from_secs) {
             let (now, grace) = ((1000 * SECOND, uptime), Duration::from_secs(1));
-            (head.rules).raise_floors(now, (grace, head.level), |_| true, |_, _| 0);
+            (head.rules).raise_floors(now, (grace, head.level), |it| Some(it.max + 1), |_, _| 0);
         }
         let mut recovered = Image {
             head: head.into(),

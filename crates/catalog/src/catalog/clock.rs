@@ -35,8 +35,10 @@ pub struct Clock {
     /// While clocks disagree on what has expired, the retention's start by the earlier. A snapshot may
     /// hide records from this time on that have not expired.
     pub oldest_disputed: Option<Nanos>,
-    /// The time by which a retention rule may turn a record away. `None` while any clock is in doubt.
-    pub time_of_rules: Option<Nanos>,
+    /// The time by which retention rules hide records, and the one by which they may turn a record away for
+    /// good. That is earlier while clocks disagree on what has expired.
+    pub rules_hide_by: Nanos,
+    pub rules_reject_by: Nanos,
     /// The version in which those rules were set.
     pub rules_since: stratum_model::Version,
     /// Newer records have a wrong time.
@@ -72,13 +74,13 @@ impl Clock {
                 .map(|time| time.saturating_add(nanos(elapsed)));
         let is_in_doubt = now.saturating_sub(earliest) > DISAGREEMENT_MIN;
         // Not carried on, so that a node that is cut off turns nothing away by its own clock.
-        let oldest_retained = (heartbeat.outvoting.unwrap_or(heartbeat.earliest))
-            .saturating_sub(nanos(heartbeat.retention));
+        let expiring = heartbeat.outvoting.unwrap_or(heartbeat.earliest);
+        let oldest_retained = expiring.saturating_sub(nanos(heartbeat.retention));
         let oldest_accepted = oldest_retained.max(heartbeat.expired_before);
         // The outvoting time is wrong if the bucket's clock has been set right and the leader's has not.
         let dissent = heartbeat.outvoting.map(|_| heartbeat.earliest);
-        let oldest_disputed = (heartbeat.disputing.or(dissent))
-            .map(|time| time.saturating_sub(nanos(heartbeat.retention)));
+        let disputing = heartbeat.disputing.or(dissent);
+        let oldest_disputed = disputing.map(|time| time.saturating_sub(nanos(heartbeat.retention)));
         Self {
             now,
             earliest,
@@ -86,8 +88,8 @@ impl Clock {
             oldest_accepted,
             oldest_retained,
             oldest_disputed,
-            time_of_rules: (!is_in_doubt && oldest_disputed.is_none())
-                .then_some(heartbeat.earliest),
+            rules_hide_by: expiring,
+            rules_reject_by: disputing.map_or(expiring, |it| it.min(expiring)),
             rules_since: heartbeat.rules_since,
             oldest_retryable: match oldest_disputed {
                 Some(time) => oldest_retained.min(time),
@@ -107,6 +109,11 @@ impl Clock {
         let min = self.oldest_disputed?.max(snapshot.dropped_before());
         let max = snapshot.all_shown_from().saturating_sub(1);
         (min <= max).then_some(TimeRange { min, max })
+    }
+
+    /// Whether rules would no longer reject by this one's time, as the `later` has shown it to be ahead.
+    pub fn rejects_early(&self, later: &Self) -> bool {
+        self.rules_reject_by.saturating_sub(later.rules_reject_by) > LAG_MAX
     }
 
     /// Whether more time has passed between the two than the monotonic clock has counted, as it does

@@ -23,8 +23,10 @@ use crate::{
 #[derive(Clone, Debug, Default)]
 pub struct ExpiredOnArrival {
     pub rows: Vec<Expiry>,
-    /// Those of them that the rules in force hide. The others have been dropped.
+    /// Those of them that the rules in force hide by every clock.
     pub too_old: Vec<Expiry>,
+    /// Those that are below a floor. A record that is among neither is too old only by a clock that is disputed.
+    pub dropped: Vec<Expiry>,
     /// They are right only while [`Clock::rules_since`] is this.
     pub rules_since: Version,
 }
@@ -125,8 +127,9 @@ impl Catalog {
         clock: &Clock,
     ) -> ExpiredOnArrival {
         self.link.rules.read(|rules| ExpiredOnArrival {
-            rows: rules.hidden(tenant, signal, clock.time_of_rules),
-            too_old: rules.too_old(tenant, signal, clock.time_of_rules),
+            rows: rules.hidden(tenant, signal, Some(clock.rules_hide_by)),
+            too_old: rules.too_old(tenant, signal, Some(clock.rules_reject_by)),
+            dropped: rules.dropped(tenant, signal),
             rules_since: rules.since(),
         })
     }

@@ -33,28 +33,18 @@ pub fn is_backlogged(state: &State) -> bool {
     state.file_index().uncompacted >= UNCOMPACTED_FILES_MAX
 }
 
-/// A time after every entry that has a row before `expired_before`, and after the ids of its rows,
-/// whose times are rounded up.
-fn end_of_expired_entries(state: &State, expired_before: Nanos) -> Nanos {
-    let expired = TimeRange::until(expired_before.saturating_sub(1));
-    let mut end = Nanos::MIN;
-    for entry in with_rows_in(state, expired) {
-        end = end.max(entry.times.hull().max.saturating_add(SECOND));
-        if end >= expired_before {
+/// A time after every entry that has a row within the `times`, and after the ids of its rows, whose times are
+/// rounded up. Or else any time that is after the `times`. `None` if there is no such entry.
+fn end_of_entries(state: &State, times: TimeRange) -> Option<Nanos> {
+    let entries = (state.file_index().all()).flat_map(|it| it.overlapping(times));
+    let mut end = None;
+    for (_, entry) in entries.filter(|it| it.1.object.kind != Kind::Tombstones) {
+        end = end.max(Some(entry.times.hull().max.saturating_add(SECOND)));
+        if end > Some(times.max) {
             break;
         }
     }
     end
-}
-
-fn with_rows_in(state: &State, times: TimeRange) -> impl Iterator<Item = &Arc<Entry>> {
-    let entries = state
-        .file_index()
-        .all()
-        .flat_map(move |it| it.overlapping(times));
-    entries
-        .map(|it| it.1)
-        .filter(|it| it.object.kind != Kind::Tombstones)
 }
 
 /// Whether a purge that was not yet listed at this `version` may have rows that equal those of the `file`.
@@ -342,19 +332,20 @@ impl Transaction {
             if drop_before < expire_before {
                 timeline.put_off_dropping(drop_before, uptime, &settings);
             }
-            let rows_end = end_of_expired_entries(&self.state, next);
+            let expired = TimeRange::until(next.saturating_sub(1));
+            let rows_end = end_of_entries(&self.state, expired).unwrap_or(Nanos::MIN);
             timeline.tick(version, uptime, expire_before, rows_end, &settings);
             timeline.advance_id_window((version, now), uptime, &settings);
             timeline.collected = timeline.collected.max(tick.collected);
             self.ticked = true;
             if !rules.is_empty() {
-                let are_rows = |times| with_rows_in(&self.state, times).next().is_some();
+                rules.begin_again_if_ahead(outvoting.unwrap_or(now), version);
                 // Whole files are dropped on the same evidence by which the floors have risen.
                 let census = tick.census.lock();
                 rules.raise_floors(
                     (undisputed, uptime),
                     (settings.grace, level),
-                    are_rows,
+                    |times| end_of_entries(&self.state, times),
                     |policy, rule| census.oldest_row(policy, rule),
                 );
                 let settled = rules.settled_time().unwrap_or(Nanos::MIN);

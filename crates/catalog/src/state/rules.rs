@@ -244,14 +244,14 @@ impl RuleHistory {
         (policy.clone().with_audit_rule() != *stored).then_some(policy)
     }
 
-    /// For a tick at an undisputed time `now`. A floor rises only if there `are_rows` below its new
-    /// place. It is first set, and ceases to spare a rule, once it has passed the rule's `oldest_row`.
-    /// So a longer retention still lets old records in where none were dropped.
+    /// For a tick at an undisputed time `now`. A floor rises no further than to the `end_of_rows` that it
+    /// passes. It is first set, and ceases to spare a rule, once it has passed the rule's `oldest_row`.
+    /// So a longer retention, or a corrected clock, still lets records in where none were dropped.
     pub fn raise_floors(
         &mut self,
         (now, uptime): (Nanos, Duration),
         (grace, level): (Duration, Level),
-        are_rows: impl Fn(TimeRange) -> bool,
+        end_of_rows: impl Fn(TimeRange) -> Option<Nanos>,
         oldest_row: impl Fn(&RetentionPolicy, usize) -> Nanos,
     ) {
         let mut running = self.generations.split_off(self.first_running());
@@ -276,12 +276,13 @@ impl RuleHistory {
                     max: cutoff - 1,
                 };
                 let has_row = |rule| oldest_row(&generation.policy, rule) < cutoff;
-                let rises = are_rows(passed)
-                    && (floor.is_some() || generation.rules_of(retention).any(has_row));
-                if rises && floor.is_none() && level >= Level::IDLE_RULES {
+                let may_rise = floor.is_some() || generation.rules_of(retention).any(has_row);
+                let risen = may_rise.then(|| end_of_rows(passed)).flatten();
+                if risen.is_some() && floor.is_none() && level >= Level::IDLE_RULES {
                     spared.extend(generation.rules_of(retention).map(|it| it as u32));
                 }
-                floors.extend((rises.then_some(cutoff).max(floor)).map(|it| (retention, it)));
+                floors
+                    .extend((risen.map(|it| it.min(cutoff)).max(floor)).map(|it| (retention, it)));
             }
             (generation.floors, generation.spared) = (floors, spared);
             superseded = at;
@@ -328,6 +329,17 @@ impl RuleHistory {
     pub fn settled_time(&self) -> Option<Nanos> {
         let running = &self.generations[self.first_running()..];
         running.iter().filter_map(|it| it.clock.settled()).max()
+    }
+
+    /// The rules in force hide by a time, which never falls below the one by which they have dropped rows. If that
+    /// was a wrong clock's, they would hide all new records. So they begin again as `version`, and their floors
+    /// alone go on hiding what was dropped.
+    pub fn begin_again_if_ahead(&mut self, now: Nanos, version: Version) {
+        if self.settled_time() > Some(now)
+            && let Some(last) = self.generations.last()
+        {
+            self.change(last.policy.without_audit_rule(), version);
+        }
     }
 
     /// Forgets what no readable snapshot needs, and the floors below which the store has no rows at all.

@@ -88,7 +88,7 @@ fn a_floor_covers_every_removed_row_and_no_rule_without_one() {
             head.rules.raise_floors(
                 (now, Duration::from_secs(second)),
                 (Duration::from_secs(GRACE), Level::NEWEST),
-                |_| true,
+                |_| Some(Nanos::MAX),
                 |policy, rule| census.oldest_row(policy, rule),
             );
             let read_floors = [2, 1].map(|age| Version(second.saturating_sub(age)));

@@ -33,7 +33,7 @@ fn tick(history: &mut RuleHistory, second: u64) {
         Duration::from_secs(second),
     );
     let grace = Duration::from_secs(GRACE);
-    history.raise_floors(now, (grace, Level::NEWEST), |_| true, |_, _| 0);
+    history.raise_floors(now, (grace, Level::NEWEST), |_| Some(Nanos::MAX), |_, _| 0);
     let read_floors = [6, 5].map(|age| Version(second.saturating_sub(age)));
     history.forget(read_floors[1], 0);
     history.forget_covered(read_floors, 0);

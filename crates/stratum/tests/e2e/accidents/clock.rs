@@ -223,3 +223,63 @@ async fn a_log_that_is_too_old_is_not_stored_while_the_clock_is_behind() {
     store_batch(&bed, 1).await;
     assert_eq!(bed.rows(CENSUS).await, census_of(20));
 }
+
+/// All services but one are kept for three days.
+async fn set_a_rule(bed: &Bed) {
+    let rules = json!([{ "query": "service:audit", "retention": "400days" }]);
+    let change = json!({ "retention": "3days", "rules": rules });
+    let put = bed.client(0).put("/api/v1/retention").json(&change);
+    assert_eq!(crate::removal::call(put).await.0, 200);
+}
+
+#[tokio::test]
+async fn after_two_wrong_clocks_a_rule_hides_no_new_log() {
+    let shim = Shim::build().unwrap();
+    let spec = shim.preload(node_with_grace("all", "1s"), 0).unwrap();
+    let mut bed = Bed::start([spec]).await;
+    set_a_rule(&bed).await;
+    bed.store(&numbered(now() - DAY, 10..20)).await;
+    shim.shift_clock(0, 40 * 24).unwrap();
+    bed.bucket.shift_clock(40 * DAY_SECONDS).await.unwrap();
+    let files = async || data_files(&bed).await;
+    eventually("all has expired for good", files, Vec::is_empty).await;
+    shim.shift_clock(0, 0).unwrap();
+    restart_with_clock(&mut bed, 0).await;
+    bed.store(&numbered(now(), 0..10)).await;
+    assert_eq!(bed.rows(CENSUS).await, census_of(10));
+    let among_dropped = numbered(now() - 2 * DAY, 20..21);
+    let ack = bed.cluster.fleet("ingest").send(&among_dropped).await;
+    assert_eq!(ack.unwrap().rejected, 1);
+}
+
+#[tokio::test]
+async fn after_a_day_off_a_rule_rejects_what_it_would_hide() {
+    let shim = Shim::build().unwrap();
+    let spec = shim.preload(node_with_grace("all", "1h"), 0).unwrap();
+    let mut bed = Bed::start([spec]).await;
+    set_a_rule(&bed).await;
+    stop(&mut bed).await;
+    shim.shift_clock(0, 24).unwrap();
+    bed.bucket.shift_clock(DAY_SECONDS).await.unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    let logs = [log(now() - 5 * DAY, "hidden"), log(now(), "shown")];
+    let ack = bed
+        .cluster
+        .fleet("ingest")
+        .send(&logs_of("shop", logs))
+        .await;
+    assert_eq!(ack.unwrap().rejected, 1);
+    assert_eq!(bed.rows("SELECT body FROM logs").await, json!([["shown"]]));
+}
+
+#[tokio::test]
+async fn a_log_that_a_rule_hides_only_by_a_disputed_clock_is_refused() {
+    let bed = Bed::start([node_with_grace("all", "1s")]).await;
+    set_a_rule(&bed).await;
+    store_batch(&bed, 0).await;
+    bed.bucket.shift_clock(40 * DAY_SECONDS).await.unwrap();
+    let count = async || bed.count("logs").await;
+    eventually("the wrong time is believed", count, |it| *it == 0).await;
+    let send = async || status_of(bed.client(0).send(&numbered(now(), 10..20)).await);
+    eventually("it is refused", send, |it| *it == 503).await;
+}

@@ -489,15 +489,19 @@ async fn a_rule_that_has_dropped_nothing_turns_nothing_away_once_it_is_gone() {
 #[tokio::test]
 async fn a_rule_for_a_level_without_logs_turns_none_away_once_it_is_gone() {
     let bed = Bed::start([forgetful_node("all")]).await;
-    assert!(send(&bed, "shop", "DEBUG", 5).await);
+    let dropped = now() - 5 * DAY;
+    let debug = |body| logs_of("shop", [line(dropped, "DEBUG", body, &[])]);
+    bed.store(&debug("first")).await;
     let rules = ["level:debug", "level:trace"].map(|it| json!({ "query": it, "retention": "1d" }));
     set(&bed, &json!({ "retention": "30d", "rules": rules })).await;
     let status = async || call(bed.client(0).get("/api/v1/status")).await.1;
     eventually("the grace is over", status, |it| it["rows"] == 0).await;
     set(&bed, &json!({ "retention": "30d", "rules": [] })).await;
     assert!(send(&bed, "shop", "TRACE", 4).await, "it is turned away");
-    assert!(!send(&bed, "shop", "DEBUG", 5).await);
-    assert_eq!(bodies(&bed).await, "TRACE 4");
+    assert!(send(&bed, "shop", "TRACE", 6).await, "it is turned away");
+    let ack = bed.cluster.fleet("ingest").send(&debug("second")).await;
+    assert_eq!(ack.unwrap().rejected, 1);
+    assert_eq!(bodies(&bed).await, "TRACE 4, TRACE 6");
 }
 
 #[tokio::test]
