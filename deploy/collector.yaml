@@ -111,8 +111,8 @@ processors:
           - &observed-time set(log.cache["time"], log.observed_time_unix_nano)
           - &or-stated-time set(log.cache["time"], log.time_unix_nano) where log.observed_time_unix_nano == 0
           - set(log.cache["rest"], log.cache["time"] - log.cache["time"] / 1000000 * 1000000)
-          - set(log.cache["fine"][String(log.cache["time"])], true) where log.cache["rest"] > 1000 and log.cache["rest"] < 999000
-          - set(log.cache["nanoseconds"][String(log.cache["time"])], true) where log.cache["rest"] > 1000 and log.cache["rest"] < 999000 and log.cache["rest"] / 100 * 100 != log.cache["rest"]
+          - set(log.cache["fine"][String(log.cache["time"])], true) where log.cache["rest"] > 1000 and log.cache["rest"] < 999000 and Len(log.cache["fine"]) < 16
+          - set(log.cache["nanoseconds"][String(log.cache["time"])], true) where log.cache["rest"] > 1000 and log.cache["rest"] < 999000 and log.cache["rest"] / 100 * 100 != log.cache["rest"] and Len(log.cache["nanoseconds"]) < 3
           # The gap to the time before, or -1.
           - &no-gap set(log.cache["gap"], -1)
           - &gap-ahead set(log.cache["gap"], log.cache["time"] - log.cache["last"]) where log.cache["last"] != nil and log.cache["time"] >= log.cache["last"]
