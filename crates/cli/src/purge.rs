@@ -113,14 +113,14 @@ pub async fn run(mut args: Args) -> Result<()> {
         sweep = std::mem::take(&mut found.sweep);
         if found.purge.rows > 0 {
             show(&found, signal.unwrap_or(Signal::Logs), !args.yes)?;
-            all.push((selection, found));
         }
+        all.push((selection, found));
     }
     if sweep.swept > 0 {
         let swept = counted(sweep.swept, "item");
         say!("Found {swept} among earlier revisions and finished alerts.");
     }
-    let has_nothing = all.is_empty() && sweep.swept == 0;
+    let has_nothing = all.iter().all(|it| it.1.purge.rows == 0) && sweep.swept == 0;
     if has_nothing || args.dry_run {
         show_what_is_left(&sweep)?;
     }
@@ -169,7 +169,6 @@ pub async fn run(mut args: Args) -> Result<()> {
         out,
         "{}",
         match args.wait {
-            _ if ids.is_empty() => "They are erased.",
             Progress::DryRun | Progress::Running => "They are being removed.",
             Progress::Removed =>
                 "They are removed. `stratum purge` shows when they have been erased from the bucket too.",
@@ -306,7 +305,8 @@ async fn begin(
             for half in [(&*middle, to), (from, Some(&*middle))] {
                 parts.push(ask(client, args, selection, half, true).await?);
             }
-        } else if part.purge.rows > 0 {
+        } else if part.purge.rows > 0 || ids.is_empty() && parts.is_empty() {
+            // One without rows is erased only once the earlier ones are, and nothing derived has expired rows.
             let Purge { id, rows, .. } =
                 ask(client, args, selection, (from, to), false).await?.purge;
             let id = id.ok_or_else(|| client.not_stratum("its purge has no id"))?;

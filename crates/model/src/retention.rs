@@ -70,6 +70,15 @@ impl RetentionPolicy {
         (self.rules.iter().map(|it| it.retention)).fold(self.default, Ord::max)
     }
 
+    /// The time before which rows with one of its retentions have expired at `now`. The longest is the store's
+    /// own, which is not rounded.
+    pub fn cutoff(&self, now: Nanos, retention: Duration) -> Nanos {
+        match retention < self.longest() {
+            true => Expiry::cutoff(now, retention),
+            false => now.saturating_sub(nanos(retention)).max(0),
+        }
+    }
+
     /// The place of the rule that decides for such a row. That of the default is after the last rule.
     pub fn rule_of(
         &self,
@@ -310,6 +319,13 @@ mod tests {
         assert!(matches("audit*", "audit") && matches("*-eu", "audit-eu"));
         assert!(matches("a*b*c", "a-b-b-c") && !matches("a*b*c", "a-c"));
         assert!(!matches("ab*ba", "aba"));
+    }
+
+    #[test]
+    fn only_a_retention_that_is_not_the_longest_ends_on_a_whole_minute() {
+        let policy = policy(&[(None, &service("a"), 48), (None, &service("b"), 72)]);
+        let cutoff = |hours| policy.cutoff(9 * DAY + 7, Duration::from_hours(hours));
+        assert_eq!([cutoff(48), cutoff(72)], [7 * DAY, 6 * DAY + 7]);
     }
 
     #[test]

@@ -17,7 +17,7 @@ use stratum_http::{
     body::{read_json, refuse_parameters},
     failure::Failure,
 };
-use stratum_model::{Expiry, RetentionPolicy, RetentionRule, Selector, Signal, Tenant, TimeRange};
+use stratum_model::{RetentionPolicy, RetentionRule, Selector, Signal, Tenant, TimeRange};
 use stratum_plan::Predicate;
 use stratum_search::{Search, format_retention, parse_retention};
 
@@ -294,10 +294,8 @@ async fn preview(
         let stored = policy.clone().with_audit_rule();
         for (tenant, signal) in iproduct!(meter.tenants(), Signal::ALL).collect_vec() {
             for class in stored.classes(&tenant, signal) {
-                let expired = TimeRange {
-                    min: 0,
-                    max: Expiry::cutoff(meter.now.time, class.retention) - 1,
-                };
+                let max = stored.cutoff(meter.now.time, class.retention) - 1;
+                let expired = TimeRange { min: 0, max };
                 for lost in meter
                     .measure(&tenant, signal, expired, Predicate::from(&class.selector))
                     .await?

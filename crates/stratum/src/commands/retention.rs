@@ -172,7 +172,7 @@ async fn change(args: Args) -> anyhow::Result<()> {
         );
         ensure!(agrees(&question)?, "the retention is unchanged");
     } else if is_asked {
-        confirm(&way, retention).await?;
+        confirm(&way, retention, &mut body).await?;
     } else if may_mean_months {
         bail!(Failure::Mistake(
             "`m` could be minutes or months: write `min` or `months`".into()
@@ -201,16 +201,24 @@ async fn change(args: Args) -> anyhow::Result<()> {
 
 /// It visits the store twice, since a visitor may be leading the catalog and must not wait for a
 /// person meanwhile.
-async fn confirm(way: &Way, wanted: Duration) -> anyhow::Result<()> {
+async fn confirm(way: &Way, wanted: Duration, body: &mut Value) -> anyhow::Result<()> {
     let current = way.get().await?;
     let (Way::Node { url, .. } | Way::Store { url }) = way;
     let Some(question) = question(url, current, wanted, Utc::now()) else {
         return Ok(());
     };
+    let preview = match way {
+        Way::Node { .. } => way.preview(body).await? + "\n",
+        Way::Store { .. } => String::new(),
+    };
     ensure!(
-        agrees(&question)?,
+        agrees(&(preview + &question))?,
         "the retention is still {}",
         in_words(current)
+    );
+    ensure!(
+        way.get().await? == current,
+        "someone else has changed the retention, so nothing was changed"
     );
     Ok(())
 }

@@ -172,6 +172,23 @@ async fn at_a_terminal_the_retention_is_shortened_only_with_consent() {
     assert_eq!(rejected(&bed, now() - 15 * DAY).await, 1);
 }
 
+#[tokio::test]
+async fn a_change_that_is_made_while_the_command_asks_is_not_undone() {
+    let bed = Bed::single().await;
+    // Once the question is asked, it has the retention raised, and then agrees.
+    let script = "import os, subprocess, sys; keys, terminal = os.openpty(); command = sys.argv[1:]; \
+        asking = subprocess.Popen([*command, '20d'], stdin=terminal, stderr=subprocess.PIPE); asking.stderr.read(1); \
+        subprocess.check_call([*command, '400d', '--yes']); os.write(keys, b'y\\n'); print(asking.communicate()[1])";
+    let output = Command::new("python3")
+        .args(["-c", script, crate::bed::BINARY, "retention"])
+        .args(["--url", bed.client(0).url()])
+        .output()
+        .unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(said.contains("someone else has changed"), "{output:?}");
+    assert_eq!(rejected(&bed, now() - 100 * DAY).await, 0);
+}
+
 async fn rejected(bed: &Bed, time: u64) -> u64 {
     bed.cluster
         .fleet("ingest")

@@ -12,9 +12,9 @@ use opentelemetry_proto::tonic::{
 use serde_json::{Value, json};
 use stratum_lab::client::{Client, Export};
 
-use super::{SECRETS, call, leaky, run};
+use super::{SECRETS, call, leaky, places_with_the_secret, run};
 use crate::access::KeyFile;
-use crate::bed::Bed;
+use crate::bed::{Bed, forgetful_node};
 use crate::records::{attributes, log, logs_of, now, resource_logs, span, spans_of};
 
 /// Each is a revision of the search `leak`.
@@ -132,6 +132,18 @@ async fn the_command_lists_a_document_and_erases_it_once_edited_though_no_record
     let (code, shown) = purge();
     assert!(code == 0 && !shown.contains("leak"), "{shown}");
     assert!(!saved_text(&bed).await.contains(SECRETS[0]));
+}
+
+#[tokio::test]
+async fn a_repeated_command_says_erased_only_once_the_first_purge_is() {
+    let bed = Bed::start([forgetful_node("all")]).await;
+    bed.store(&leaky("pay", now(), 100)).await;
+    save(bed.client(0), &[SECRETS[0]]).await;
+    assert_eq!(run(&bed, &["purge", SECRETS[0], "--yes"]).0, 0);
+    save(bed.client(0), &["mended"]).await;
+    let (code, shown) = run(&bed, &["purge", SECRETS[0], "--yes", "--wait", "erased"]);
+    assert!(code == 0 && shown.contains("They are erased."), "{shown}");
+    assert_eq!(places_with_the_secret(&bed).await, [].into());
 }
 
 #[tokio::test]
