@@ -40,6 +40,8 @@ pub(crate) struct Compiler<'a> {
     /// A program wrote the filter, so a star in quotes is surely a value's own.
     pub trusts_quotes: bool,
     is_negated: bool,
+    /// Whether this is within the filter of a relation.
+    is_nested: bool,
     /// Within a `count_if`.
     is_counted: bool,
 }
@@ -53,6 +55,7 @@ impl<'a> Compiler<'a> {
             possible_lists: Vec::new(),
             trusts_quotes: false,
             is_negated: false,
+            is_nested: false,
             is_counted: false,
         }
     }
@@ -120,12 +123,15 @@ impl<'a> Compiler<'a> {
             }
             &Query::Related(kind, ref spans) => {
                 self.negates_a_relation |= self.is_negated;
+                let is_nested = std::mem::replace(&mut self.is_nested, true);
                 let filter = self.filter(&Names::new(Signal::Spans), spans)?;
+                self.is_nested = is_nested;
                 self.answers.next().cloned().unwrap_or_else(|| {
                     self.unresolved.get_or_insert(Relation {
                         kind,
                         filter,
                         tests: names.signal,
+                        is_nested,
                     });
                     if self.is_negated {
                         Predicate::FALSE

@@ -22,6 +22,8 @@ pub struct Relation {
     pub filter: Predicate,
     /// The rows that it is a test of.
     pub tests: Signal,
+    /// Whether those are the spans of another relation, and not the search's own rows.
+    pub is_nested: bool,
 }
 
 /// Where the matching span must be.

@@ -212,7 +212,7 @@ impl Piece {
     }
 
     /// The answer, given the `traces` that have a matching span. If it has too many spans, only those of the
-    /// search's `own_rows` are kept. `None` if it is too large all the same.
+    /// search's `own_rows` are kept, if those are what it tests. `None` if it is too large all the same.
     async fn within(
         &self,
         scans: &mut impl Scans,
@@ -247,7 +247,7 @@ impl Piece {
         let links: Vec<_> = matches.iter().enumerate().map(link).collect();
         let mut under = Under::new(&links, relation.tests);
         if under.spans.len() > IDS_MAX {
-            let Some(rows) = own_rows else {
+            let Some(rows) = own_rows.filter(|_| !relation.is_nested) else {
                 return Ok(None);
             };
             let [traces, ids] = [0, 2].map(|column| rows.column(column).as_string_view());

@@ -95,6 +95,10 @@ async fn the_spans_below_a_few_are_counted_though_they_are_too_many_for_one_list
         ask(&bed, "/table", request).await["rows"],
         json!([[259_000]])
     );
+    // The inner relation tests other spans than those that are counted.
+    let query = "name:job in_trace:(under:(name:job) name:step) | stats count()";
+    let request = json!({ "query": query, "signal": "spans", "timeout_ms": 120_000 });
+    assert_eq!(ask(&bed, "/table", request).await["rows"], json!([[1000]]));
 }
 
 #[tokio::test]
