@@ -83,6 +83,12 @@ impl Search {
         })
     }
 
+    /// Its bounds for a try that is sent at `now`. SQL must spell them out, and so reads the clock as the server
+    /// does for other searches.
+    pub fn window_at(&self, now: i64) -> Window {
+        self.window.start..if self.ends_now { now } else { self.window.end }
+    }
+
     pub fn pinned_to(
         self,
         Basis {
@@ -224,6 +230,23 @@ mod tests {
             let now = search.window.end;
             let resolved = search.resolve(&basis, &(now..now));
             assert_eq!(resolved.is_ok(), is_allowed, "{basis:?}");
+        }
+    }
+
+    #[test]
+    fn sql_that_is_tried_again_later_ends_at_that_time() {
+        let sent = DAY + 3_620 * SECOND;
+        for ends_now in [false, true] {
+            let search = Search {
+                view: View::Percentiles { by: Group::Service },
+                ..search_of_an_hour(false, ends_now)
+            };
+            let basis = Basis {
+                window: search.window_at(sent),
+                snapshot: 1,
+                step_ms: 0,
+            };
+            assert_eq!(search.resolve(&basis, &(sent..sent + SECOND)).err(), None);
         }
     }
 

@@ -19,7 +19,7 @@ use super::question::{
 use super::routes;
 use super::search::Basis;
 use crate::client::{Client, Failure, Query};
-use crate::kestrel::{Attribute, Level, Signal};
+use crate::kestrel::{self, Attribute, Level, Signal};
 
 pub async fn ask(node: &Client, question: &Question, timeout: Duration) -> Result<QueryReply> {
     match question {
@@ -27,7 +27,7 @@ pub async fn ask(node: &Client, question: &Question, timeout: Duration) -> Resul
             ask_jaeger(node, &phrase(question)).await
         }
         Question::Search(search) if search.is_sql() => {
-            let window = search.window.clone();
+            let window = search.window_at(kestrel::now());
             let (reply, snapshot) = ask_sql(
                 node,
                 &search.question(window.clone(), 0),

@@ -62,14 +62,9 @@ pub async fn ask(node: &Client, question: &Question, timeout: Duration) -> Resul
         }
         answer => answer?,
     };
-    let end = if search.ends_now {
-        kestrel::now()
-    } else {
-        search.window.end
-    };
     Ok(QueryReply {
         basis: Some(Basis {
-            window: search.window.start..end,
+            window: search.window_at(kestrel::now()),
             snapshot: 0,
             step_ms: step_seconds * 1_000,
         }),
