@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::{BoxFuture, ready};
 use stratum_model::Nanos;
 
 use crate::{
@@ -10,8 +11,9 @@ use crate::{
 };
 
 /// Takes the time by the bucket's clock, and the least [`Config::merge_memory_bytes`] of any live
-/// node.
-pub type Backlog = Arc<dyn Fn(&Snapshot, Nanos, Option<u64>) -> usize + Send + Sync>;
+/// node. It must not block.
+pub type Backlog =
+    Arc<dyn Fn(Snapshot, Nanos, Option<u64>) -> BoxFuture<'static, usize> + Send + Sync>;
 
 #[derive(Clone)]
 pub struct Config {
@@ -75,7 +77,7 @@ impl Default for Config {
             spread_ids_above: 500_000,
             // About as many bytes as the rest of a commit leaves in the metadata DB and its copy.
             logged_ids_max: 128,
-            backlog: Arc::new(|_, _, _| 0),
+            backlog: Arc::new(|_, _, _| Box::pin(ready(0))),
         }
     }
 }

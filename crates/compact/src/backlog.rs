@@ -36,43 +36,6 @@ pub(crate) struct Backlog {
     counts: Mutex<Counts>,
 }
 
-/// The backlog as any node reports it: by the limits of the cluster's compactors, which need not be
-/// its own.
-pub struct ClusterBacklog {
-    own: Config,
-    counter: Mutex<(u64, Backlog)>,
-}
-
-impl ClusterBacklog {
-    /// `own` is used while no compactor is alive.
-    pub fn new(own: Config) -> Self {
-        Self {
-            own,
-            counter: Mutex::new((own.memory_bytes, Backlog::new(own))),
-        }
-    }
-
-    pub fn count(
-        &self,
-        snapshot: &Snapshot,
-        now: Nanos,
-        compactor_memory_bytes: Option<u64>,
-    ) -> usize {
-        let memory_bytes = compactor_memory_bytes.unwrap_or(self.own.memory_bytes);
-        let mut counter = self.counter.lock();
-        if counter.0 != memory_bytes {
-            *counter = (
-                memory_bytes,
-                Backlog::new(Config {
-                    memory_bytes,
-                    ..self.own
-                }),
-            );
-        }
-        counter.1.count(snapshot, now)
-    }
-}
-
 /// What has work left among the objects of one tenant and signal.
 struct Stream<'a> {
     tenant: &'a Tenant,

@@ -11,7 +11,7 @@
 //! it is.
 
 mod backlog;
-
+mod cluster_backlog;
 mod compactor;
 mod config;
 mod debt;
@@ -28,7 +28,7 @@ mod threads;
 mod watchlist;
 mod worker;
 
-pub use backlog::ClusterBacklog;
+pub use cluster_backlog::ClusterBacklog;
 pub use compactor::Compactor;
 pub use config::Config;
 pub use read_back::check_object;

@@ -454,7 +454,7 @@ impl Server {
                 .has(NodeRole::Compact)
                 .then(|| self.compact_config().memory_bytes),
             backlog: Arc::new(move |snapshot, now, memory_bytes| {
-                backlog.count(snapshot, now, memory_bytes)
+                Box::pin(backlog.count(snapshot, now, memory_bytes))
             }),
         }
     }

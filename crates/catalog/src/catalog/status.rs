@@ -181,15 +181,11 @@ impl Catalog {
         status.snapshot = heard.heartbeat.number();
         if link.holds_files() {
             let caught_up = timeout(TIMEOUT, context.replica.reached(status.version)).await;
-            let state = caught_up.ok().or_else(|| context.replica.get());
-            let planned = state.map_or(0, |state| {
-                (context.config.backlog)(
-                    &state.snapshot(),
-                    clock.now,
-                    least_merge_memory(&status.nodes),
-                )
-            });
-            status.backlog = status.backlog.max(planned);
+            if let Some(state) = caught_up.ok().or_else(|| context.replica.get()) {
+                let memory_bytes = least_merge_memory(&status.nodes);
+                let planned = (context.config.backlog)(state.snapshot(), clock.now, memory_bytes);
+                status.backlog = status.backlog.max(planned.await);
+            }
         }
         status
     }

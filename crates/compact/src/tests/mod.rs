@@ -380,9 +380,9 @@ async fn the_backlog_is_counted_by_the_compactors_memory_and_not_the_counters() 
         ..CONFIG
     });
     let counts = [None, Some(128 << 20), Some(1 << 30)]
-        .map(|memory| backlog.count(&snapshot, cluster.noon, memory));
+        .map(|memory| backlog.count(snapshot.clone(), cluster.noon, memory));
     assert_eq!(
-        counts,
+        futures::future::join_all(counts).await,
         [2, 0, 2],
         "a small compactor would leave these as they are"
     );
