@@ -37,6 +37,8 @@ const PAUSE: Duration = Duration::from_millis(200);
 /// that lapses.
 const IDLE_PAUSE: Duration = Duration::from_secs(5);
 const OUTAGE_PAUSE: Duration = Duration::from_secs(1);
+/// For its jobs to take back their setbacks, which is one swap each.
+const STOP_TIME_MAX: Duration = Duration::from_secs(2);
 
 pub struct Compactor {
     worker: Worker,
@@ -112,6 +114,9 @@ impl Compactor {
         let work = futures::future::join(self.work(), Box::pin(remover.run()));
         cancel.run_until_cancelled(work).await;
         self.worker.catalog.report_compactor_load(None);
+        self.worker.stopping.cancel();
+        let all_ended = async { while self.tasks.join_next().await.is_some() {} };
+        let _ = tokio::time::timeout(STOP_TIME_MAX, all_ended).await;
         self.tasks.shutdown().await;
     }
 

@@ -29,6 +29,8 @@ pub(crate) struct Slot {
     memory_bytes: u64,
     pub lane: Lane,
     step: Step,
+    /// Whether only live jobs may run beside it.
+    is_exclusive: bool,
     /// Whether it has a core, waits for one, or is so large that one is kept for it.
     pub wants_core: bool,
 }
@@ -62,6 +64,7 @@ impl Slot {
             },
             lane,
             step: job.step,
+            is_exclusive: false,
             wants_core: job.bytes() > SHORT_BYTES_MAX,
         }
     }
@@ -75,10 +78,17 @@ pub(crate) fn admit(
     config: Config,
     live_since: Option<Nanos>,
 ) -> (Vec<(Job, Slot)>, Queue) {
-    let mut jobs = Vec::from_iter(
-        jobs.into_iter()
-            .map(|job| (Slot::of(&job, live_since), job)),
-    );
+    let with_slot = |mut job: Job| {
+        // To empty the compactor for a later merge would stop live jobs, on every node that has it first in line.
+        let is_exclusive = job.runs_alone && live_since.is_some() && !job.is_awaited_by_queries();
+        job.runs_alone &= !is_exclusive;
+        let slot = Slot {
+            is_exclusive,
+            ..Slot::of(&job, live_since)
+        };
+        (slot, job)
+    };
+    let mut jobs = Vec::from_iter(jobs.into_iter().map(with_slot));
     // First merges and summaries go by age, or after an outage one signal or tenant would wait until
     // another had no backlog. But live summaries go first. The queue then forms right behind admission,
     // where a change of the rate shows at once.
@@ -109,7 +119,12 @@ pub(crate) fn admit(
         };
         let is_next = first_in_line.is_none_or(may_pass)
             && slot.has_room_in_its_lane(&running, config, live_since.is_some());
-        if is_next && slot.fits(running.iter(), usize::MAX, config.memory_bytes) {
+        if is_next
+            && slot.fits(running.iter(), usize::MAX, config.memory_bytes)
+            && !running
+                .iter()
+                .any(|&it| it.excludes(slot) || slot.excludes(it))
+        {
             running.push(slot);
             admitted.push((job, slot));
             continue;
@@ -122,6 +137,10 @@ pub(crate) fn admit(
 }
 
 impl Slot {
+    fn excludes(self, other: Self) -> bool {
+        self.is_exclusive && other.lane != Lane::Live
+    }
+
     fn has_room_in_its_lane(self, running: &[Self], config: Config, has_live_rows: bool) -> bool {
         let Config {
             cores,
@@ -229,6 +248,26 @@ mod tests {
             &[(Settle, 280), (Grow, 1), (First, 50)],
             &[(First, 50)],
         );
+    }
+
+    #[test]
+    fn a_merge_that_has_failed_before_waits_for_other_merges_and_stops_no_live_job() {
+        let job = |step| Job::new(step, &[&made_up_file(0, 1 << 20).into()]);
+        let marked = Job {
+            runs_alone: true,
+            ..job(Derived)
+        };
+        let config = Config {
+            memory_bytes: 1 << 30,
+            cores: 4,
+        };
+        let steps_beside = |running: Step| {
+            let jobs = vec![marked.clone(), job(Grow), job(First)];
+            let admitted = admit(jobs, vec![Slot::of(&job(running), LIVE)], config);
+            Vec::from_iter(admitted.iter().map(|it| it.0.step))
+        };
+        assert_eq!(steps_beside(Settle), [First]);
+        assert_eq!(steps_beside(Summarize), [Derived, First]);
     }
 
     #[test]

@@ -69,7 +69,7 @@ impl Watchlist {
         for object in objects.difference(&self.given_up) {
             tracing::error!(
                 %object,
-                "set aside for a week, since even the smallest job with it failed. Queries still read it. \
+                "set aside for a week, since even the smallest job with it failed, or for the day if it was only killed. Queries still read it. \
                  A compactor with half as much --memory again would try it at once"
             );
         }

@@ -22,6 +22,7 @@ use tokio::{
     sync::Semaphore,
     time::{Duration, Instant},
 };
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     Config, check_object,
@@ -48,6 +49,8 @@ pub(crate) struct Worker {
     pub memory: Arc<Pool>,
     /// Whose threads have the priority of writes, on a node that takes any.
     pub writers: Option<tokio::runtime::Handle>,
+    /// Ends its jobs, which then take back the setbacks that they recorded in case.
+    pub stopping: CancellationToken,
 }
 
 /// What a running job and its compactor tell each other.
@@ -70,6 +73,7 @@ impl Worker {
             cores: Arc::new([config.cores; 2].map(Semaphore::new)),
             memory: Pool::new(config.memory_bytes),
             writers: None,
+            stopping: CancellationToken::new(),
         }
     }
 
@@ -91,24 +95,35 @@ impl Worker {
         let mut job = planned.clone();
         let in_case = is_suspect.then(|| setbacks.after(planned, false));
         let outcome = self.compute_and_swap(&mut job, keep_since, in_case, progress);
-        let Err(error) = outcome.await else {
-            return Ok(());
+        let outcome = self.stopping.run_until_cancelled(outcome).await;
+        let error = match outcome {
+            Some(Ok(())) => return Ok(()),
+            Some(Err(error)) => error,
+            None => return Ok(self.acquit(&mut job, planned).await?),
         };
         if error.is_setback() {
             let setback = setbacks.after(planned, true);
             self.set_back(&mut job, |_| setback).await?;
             let (step, inputs, first) = (job.name(), job.inputs.len(), &job.inputs[0].object);
             tracing::warn!(step, inputs, %first, %error, "a job failed, and will not be tried again as it was");
-        } else if job.inputs != planned.inputs {
-            // It has killed nothing. A flushed file keeps some setback, or a tail would take it for new.
-            let before = |place: usize| planned.inputs[place].setback.unwrap_or_default();
-            self.set_back(&mut job, before).await?;
+        } else {
+            self.acquit(&mut job, planned).await?;
         }
         let mut derived = job.inputs.iter().filter(|_| job.step == Step::Derived);
         match derived.find(|input| Some(&input.object) == error.damaged()) {
             Some(damaged) => Ok(self.catalog.rederive(damaged).await?),
             None => Err(error),
         }
+    }
+
+    /// Takes back the setback of a job that has killed nothing.
+    async fn acquit(&self, job: &mut Job, planned: &Job) -> Result<(), CatalogError> {
+        if job.inputs != planned.inputs {
+            // A flushed file keeps some setback, or a tail would take it for new.
+            let before = |place: usize| planned.inputs[place].setback.unwrap_or_default();
+            self.set_back(job, before).await?;
+        }
+        Ok(())
     }
 
     /// Gives the input at each place its `setback`. False if another compactor has taken them.
@@ -122,11 +137,10 @@ impl Worker {
             ..Entry::clone(input)
         });
         let marked = Vec::from_iter(marked);
-        let outcome = self
-            .catalog
-            .swap(job.inputs.clone(), marked.clone())
-            .await?;
-        job.inputs = marked.into_iter().map(Arc::new).collect();
+        // Before the swap, which may be applied though its reply is never awaited.
+        let inputs = marked.iter().cloned().map(Arc::new).collect();
+        let before = std::mem::replace(&mut job.inputs, inputs);
+        let outcome = self.catalog.swap(before, marked).await?;
         Ok(matches!(outcome, SwapOutcome::Swapped))
     }
 

@@ -116,6 +116,7 @@ struct Running {
     catalog: Catalog,
     ingester: Option<Ingester>,
     compaction: CancellationToken,
+    compactor: Option<tokio::task::JoinHandle<()>>,
     alerts: Option<tokio::task::JoinHandle<()>>,
 }
 
@@ -213,6 +214,8 @@ impl Server {
             let time_left = AUDIT_END.saturating_sub(signalled.elapsed());
             within(time_left, "the audit trail", trail).await;
         }
+        // It needs the catalog, and ends within two seconds of the signal.
+        futures::future::OptionFuture::from(running.compactor).await;
         tokio::join!(
             within(
                 HANDOVER_TIME_MAX,
@@ -357,7 +360,7 @@ impl Server {
             let _runtime = self.background.ingest.enter();
             Ingester::new(catalog.clone(), store, ingest)
         });
-        if flags.has(NodeRole::Compact) {
+        let compactor = if flags.has(NodeRole::Compact) {
             let compactor = Compactor::new(
                 catalog.clone(),
                 background_store,
@@ -369,9 +372,8 @@ impl Server {
                 ingester.is_some().then(|| self.background.ingest.clone()),
                 flags.has(NodeRole::Query),
             );
-            self.background
-                .transfers
-                .spawn(compactor.run(compaction.clone()));
+            let running = compactor.run(compaction.clone());
+            Some(self.background.transfers.spawn(running))
         } else if flags.has(NodeRole::Query) {
             // Out of the memory that no role has a budget for.
             let config = stratum_compact::Config {
@@ -390,8 +392,10 @@ impl Server {
             };
             let standing_in =
                 stratum_compact::stand_in(catalog.clone(), compactor, compaction.clone());
-            self.background.transfers.spawn(standing_in);
-        }
+            Some(self.background.transfers.spawn(standing_in))
+        } else {
+            None
+        };
         node.open(
             Parts {
                 catalog: catalog.clone(),
@@ -405,6 +409,7 @@ impl Server {
             catalog,
             ingester,
             compaction,
+            compactor,
         })
     }
 

@@ -8,7 +8,8 @@
 //! A job that kills its process can leave nothing, so one that may have done so before is marked
 //! ahead of its work. But nodes die for other reasons too, and a job may be short of memory through
 //! its neighbours. So the last steps, which give something up, take several such doubtful failures, or
-//! one of a job that had the compactor to itself. And a setback lapses after a week.
+//! one of a job that had the compactor to itself. And a setback lapses after a week, or with the day if no failure
+//! was certain.
 
 use std::{cmp::Reverse, sync::Arc};
 
@@ -98,10 +99,13 @@ impl Setbacks {
         };
         // A larger compactor that has failed on these must stay bound, or it would start afresh for ever.
         let budgets = (job.inputs.iter()).filter_map(|input| Some(self.of(input)?.memory_bytes));
+        // One that is in doubt is dated back, which every release reads alike.
+        let day = self.today - i64::from(!is_certain) * (LIFETIME_DAYS - 1);
+        let days = (job.inputs.iter()).filter_map(|input| Some(self.of(input)?.day));
         Setback {
             level: level.min(last) as u8,
             memory_bytes: budgets.fold(self.memory_bytes, u64::max),
-            day: self.today,
+            day: days.fold(day, i64::max),
         }
     }
 }
@@ -153,6 +157,22 @@ mod tests {
             failed.for_each(|input| Arc::make_mut(input).setback = setback);
         }
         assert!(at(1000, 0).is_set_aside(&all.inputs[0]));
+    }
+
+    #[test]
+    fn what_only_kills_have_set_aside_is_tried_again_on_the_next_day() {
+        let (_, file) = sizes(Step::First, false);
+        assert_eq!(
+            [0, 1].map(|day| at(100, day).inputs_max(&file) > 0),
+            [false, true]
+        );
+
+        let mut job = Job::new(Step::First, &[&made_up_file(0, 1).into()]);
+        for is_certain in [true, false] {
+            let setback = at(100, 0).after(&job, is_certain);
+            Arc::make_mut(&mut job.inputs[0]).setback = Some(setback);
+        }
+        assert!(at(100, 6).level(&job.inputs[0]) > 0, "a certain one lasts");
     }
 
     #[test]

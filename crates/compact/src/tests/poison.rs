@@ -253,6 +253,27 @@ async fn a_job_that_may_have_killed_compactors_gets_smaller() {
     );
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_compactor_that_is_stopped_takes_its_setbacks_back() {
+    let bucket = Arc::new(FaultyStore::default());
+    let cluster = Cluster {
+        store: Store::from_object_store(bucket.clone()),
+        ..Cluster::start().await
+    };
+    for time in 0..3 {
+        cluster.flush(&[time]).await;
+    }
+    bucket.inject(repeat_n(Fault::Delay(Duration::ZERO), 3).chain([Fault::Hang; 100]));
+    let levels = |snapshot: &Snapshot| {
+        let files = entries(snapshot, Kind::Data);
+        Vec::from_iter(files.map(|it| it.setback.unwrap_or_default().level))
+    };
+    let compactor = cluster.start_compactor();
+    cluster.until(|it| !levels(it).contains(&0)).await;
+    drop(compactor);
+    cluster.until(|it| levels(it) == [0; 3]).await;
+}
+
 #[tokio::test]
 async fn a_merge_calls_no_file_damaged_for_replies_that_were_spoilt_on_their_way() {
     let bucket = Arc::new(FaultyStore::default());
