@@ -41,6 +41,7 @@ These eight, in order, explain why Stratum has its shape.
 | [acks-at-scale.md](acks-at-scale.md) | hedges, threads and more flushes for a busy store; why resources are not cached |
 | [writes-at-full-size.md](writes-at-full-size.md) | a record's CPU time and its ack at 600,000 a second, beside release 0.3 |
 | [quick-acks.md](quick-acks.md), [admission.md](admission.md), [compactor-cpu.md](compactor-cpu.md) | files that travel inside their commits; whom to refuse under overload; the compactor's profile |
+| [storm-control.md](storm-control.md) | why admission swung in a storm; debt from the ack, and a ceiling for each node |
 | [retries.md](retries.md) | which repeats are retries, and where their ids are kept |
 | [record-ids.md](record-ids.md) | ids of 128 bits that last as long as their rows |
 | [ledger.md](ledger.md) | each row that is left out as a retry spends one stored copy |

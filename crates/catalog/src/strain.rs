@@ -1,6 +1,6 @@
 //! How well the writers keep up, as each node tells the leader with its heartbeat.
 //!
-//! Compactors report their queue and their speed. The leader turns those into one *debt*, and sends it
+//! Compactors report the work that they owe, and their speed. The leader turns those into one *debt*, and sends it
 //! to every node, where it steers admission. Ingesters report the services that an operator should hear
 //! of. None of this is stored: a new leader has it all within a second.
 
@@ -20,8 +20,11 @@ const NOTE_LIFETIME: Duration = Duration::from_mins(1);
 /// Of one node and one kind of trouble.
 const NOTES_MAX: usize = 16;
 
-/// For how long all compactors' cores would be busy with the rows that are due for their first merge or
-/// their summary, and that no job has room for yet. Every query scans those rows meanwhile.
+/// For how long all compactors' cores would be busy with the first merges and summaries that acknowledged rows
+/// still need, beyond what is under way when they keep up. Every query scans those rows meanwhile.
+///
+/// It counts from the ack, so that it follows the rate of admission at once. A summary falls due up to 20 s later,
+/// and a control that waited so long would swing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CompactionDebt {
     pub total: Duration,
@@ -32,17 +35,31 @@ pub struct CompactionDebt {
 }
 message!(CompactionDebt { 1 total, 2 live, 3 is_being_paid });
 
-/// One compactor's view. All see the same queue.
+/// One compactor's view. All see the same rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CompactorLoad {
+    /// Of the jobs that are due and have no room. They are debt however little else is under way.
     pub waiting_rows: u64,
     /// See [`CompactionDebt::live`].
     pub live_rows: u64,
     /// Of all its cores. 0 until it has finished a job.
     pub rows_per_second: u64,
     pub is_busy: bool,
+    /// Each row once for every job that it still needs, be that due or not. Thin data is left out.
+    pub owed_rows: u64,
+    /// Those of them that are live, and what they have grown by while it was busy.
+    pub owed_live_rows: u64,
+    pub owed_live_rows_gained: u64,
 }
-message!(CompactorLoad { 1 waiting_rows, 2 live_rows, 3 rows_per_second, 4 is_busy });
+message!(CompactorLoad {
+    1 waiting_rows,
+    2 live_rows,
+    3 rows_per_second,
+    4 is_busy,
+    5 owed_rows,
+    6 owed_live_rows,
+    7 owed_live_rows_gained,
+});
 
 /// Why the status names a service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -112,15 +129,21 @@ impl CompactionDebt {
     /// anybody, however long they take to merge.
     const ROWS_PER_SECOND_MIN: f64 = 500_000.0;
 
-    pub(crate) fn of(compactors: &[CompactorLoad]) -> Self {
+    /// The work that is under way when compactors are nearly full, and nothing queues: rows wait 2 s for their first
+    /// merge and 10 s for their summary, and each job takes some seconds.
+    const USUAL_WORK: Duration = Duration::from_secs(8);
+
+    pub fn of(compactors: &[CompactorLoad]) -> Self {
         let speed: f64 = compactors.iter().map(|it| it.rows_per_second as f64).sum();
         let time_for = |rows: fn(&CompactorLoad) -> u64| {
             let rows = compactors.iter().map(rows).max().unwrap_or(0);
             Duration::from_secs_f64(rows as f64 / speed.max(Self::ROWS_PER_SECOND_MIN))
         };
+        let unusual = |rows| time_for(rows).saturating_sub(Self::USUAL_WORK);
+        let live = unusual(|it| it.owed_live_rows).min(time_for(|it| it.owed_live_rows_gained));
         Self {
-            total: time_for(|it| it.waiting_rows),
-            live: time_for(|it| it.live_rows),
+            total: unusual(|it| it.owed_rows).max(time_for(|it| it.waiting_rows)),
+            live: live.max(time_for(|it| it.live_rows)),
             is_being_paid: compactors.iter().any(|it| it.is_busy),
         }
     }
@@ -148,5 +171,24 @@ mod tests {
             20
         );
         assert_eq!(seconds(&[(1_000_000, 10_000)]), 2, "few rows");
+    }
+
+    #[test]
+    fn work_is_debt_before_it_is_due_unless_it_is_usual_or_inherited() {
+        let seconds = |millions: [u64; 3]| {
+            let [owed_rows, owed_live_rows, owed_live_rows_gained] =
+                millions.map(|it| it * 1_000_000);
+            let debt = CompactionDebt::of(&[CompactorLoad {
+                owed_rows,
+                owed_live_rows,
+                owed_live_rows_gained,
+                rows_per_second: 1_000_000,
+                ..CompactorLoad::default()
+            }]);
+            [debt.total, debt.live].map(|it| it.as_secs())
+        };
+        assert_eq!(seconds([7, 7, 7]), [0, 0]);
+        assert_eq!(seconds([30, 20, 20]), [22, 12]);
+        assert_eq!(seconds([30, 20, 1]), [22, 1]);
     }
 }

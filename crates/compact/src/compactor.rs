@@ -159,7 +159,7 @@ impl Compactor {
         }
         let running = self.running.values().map(Running::slot).collect();
         let (admitted, queue) = slots::admit(plan.jobs, running, self.config, plan.live_since);
-        self.report(queue);
+        self.report(queue, plan.owed);
         for (job, slot) in admitted {
             self.planner.note_started(&job);
             let priority = match (slot.lane, &self.worker.writers) {
@@ -211,7 +211,7 @@ impl Compactor {
         })
     }
 
-    fn report(&mut self, queue: Queue) {
+    fn report(&mut self, queue: Queue, owed: Queue) {
         metrics::gauge!("stratum_compact_waiting_rows").set(queue.rows as f64);
         if let Some(debt) = &mut self.debt {
             let mut awaited = self
@@ -219,7 +219,7 @@ impl Compactor {
                 .values()
                 .filter(|it| it.job.is_awaited_by_queries());
             let is_computing = awaited.any(|it| it.progress.is_computing.load(Relaxed));
-            let load = debt.measure(queue, is_computing, self.config.cores);
+            let load = debt.measure(queue, owed, is_computing, self.config.cores);
             self.worker.catalog.report_compactor_load(Some(load));
         }
     }

@@ -25,11 +25,11 @@ pub(crate) struct DebtMeter {
     /// A moving average of whether any job was computing.
     busy_share: f64,
     last_measured: Instant,
-    /// The fewest live rows that have waited since it became busy.
-    inherited_rows: u64,
+    /// The fewest live rows that have waited since it became busy, and the fewest that it has owed.
+    inherited_rows: [u64; 2],
 }
 
-/// The rows of the first merges and summaries that are due, and have not begun.
+/// The rows of some first merges and summaries.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Queue {
     pub rows: u64,
@@ -44,7 +44,7 @@ impl DebtMeter {
             last_finished: None,
             busy_share: 0.0,
             last_measured: Instant::now(),
-            inherited_rows: 0,
+            inherited_rows: [0; 2],
         }
     }
 
@@ -55,19 +55,31 @@ impl DebtMeter {
         self.last_finished = Some(Instant::now());
     }
 
-    /// To be called several times a second.
-    pub fn measure(&mut self, queue: Queue, is_computing: bool, cores: usize) -> CompactorLoad {
+    /// To be called several times a second. The `queue` is due and has not begun, and is part of what is `owed`.
+    pub fn measure(
+        &mut self,
+        queue: Queue,
+        owed: Queue,
+        is_computing: bool,
+        cores: usize,
+    ) -> CompactorLoad {
         let elapsed = std::mem::replace(&mut self.last_measured, Instant::now()).elapsed();
         let weight = elapsed.div_duration_f64(BUSY_PERIOD).min(0.25);
         self.busy_share += weight * (f64::from(is_computing) - self.busy_share);
         let finishes_jobs = (self.last_finished).is_some_and(|it| it.elapsed() < JOB_TIME_MAX);
         let is_busy = finishes_jobs && self.busy_share > 0.5;
-        if !is_busy || queue.live_rows < self.inherited_rows {
-            self.inherited_rows = queue.live_rows;
+        let live_rows = [queue.live_rows, owed.live_rows];
+        for (inherited, rows) in self.inherited_rows.iter_mut().zip(live_rows) {
+            if !is_busy || rows < *inherited {
+                *inherited = rows;
+            }
         }
         CompactorLoad {
             waiting_rows: queue.rows,
-            live_rows: queue.live_rows - self.inherited_rows,
+            live_rows: queue.live_rows - self.inherited_rows[0],
+            owed_rows: owed.rows,
+            owed_live_rows: owed.live_rows,
+            owed_live_rows_gained: owed.live_rows - self.inherited_rows[1],
             rows_per_second: (self.rows / self.computing_seconds.max(1e-3) * cores as f64) as u64,
             is_busy,
         }
@@ -99,9 +111,9 @@ mod tests {
                     rows,
                     live_rows: rows,
                 };
-                counted = meter
-                    .measure(queue, jobs != Jobs::WaitForTheBucket, 2)
-                    .live_rows;
+                let load = meter.measure(queue, queue, jobs != Jobs::WaitForTheBucket, 2);
+                assert_eq!(load.live_rows, load.owed_live_rows_gained);
+                counted = load.live_rows;
             }
             from = to;
         }

@@ -15,6 +15,7 @@ use tokio::{
 
 use crate::{
     backlog::{Backlog, oldest_flushed},
+    debt::Queue,
     policy::{self, Job, Limits, Step},
     watchlist::Ages,
 };
@@ -38,6 +39,8 @@ pub(crate) struct Plan {
     pub jobs: Vec<Job>,
     /// The time from which rows are live, if any such rows have yet to be summarized.
     pub live_since: Option<Nanos>,
+    /// See [`policy::owed`].
+    pub owed: Queue,
     /// The objects that setbacks have set aside, if all days have just been planned.
     pub given_up: Option<HashSet<ObjectName>>,
 }
@@ -132,8 +135,12 @@ fn plan_newest(situation: &Situation, limits: Limits, ages: &mut Ages) -> Plan {
         .flat_map(|it| Signal::ALL.map(|signal| (it, signal)))
     {
         let mut files: Vec<Arc<Entry>> = oldest_flushed(snapshot, tenant, signal, &observer);
-        let unsummarized = snapshot.unsummarized(tenant, signal, live);
-        files.extend(unsummarized.filter(|file| file.covered));
+        let unsummarized = Vec::from_iter(snapshot.unsummarized(tenant, signal, TimeRange::ALL));
+        let owed = policy::owed(&unsummarized, *now, limits);
+        plan.owed.rows += owed.rows;
+        plan.owed.live_rows += owed.live_rows;
+        let is_live = |file: &Arc<Entry>| file.covered && file.times.overlaps(live);
+        files.extend(unsummarized.into_iter().filter(is_live));
         if files.iter().any(|file| file.times.overlaps(live)) {
             plan.live_since = Some(live.min);
         }
@@ -148,8 +155,8 @@ fn plan_all(situation: &Situation, backlog: &Backlog, limits: Limits, ages: &mut
     let jobs = (streams.iter()).flat_map(|files| policy::plan(files, now, limits, &mut observer));
     Plan {
         jobs: jobs.filter(|job| job.step != Step::First).collect(),
-        live_since: None,
         // One that is claimed is having its last try.
         given_up: Some(&backlog.set_aside(&streams, now) - &situation.claimed),
+        ..Plan::default()
     }
 }

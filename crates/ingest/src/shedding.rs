@@ -9,11 +9,12 @@
 //! 2. The strain sets a *fair rate*, from more than this node could take down to [`QUIET_RATE`].
 //! 3. A request is refused if it would take its service over that rate. All late records together
 //!    count as one service. A tenant that has had under half of an equal share is never refused.
-//! 4. If the debt goes on growing all the same, the fair rate falls further: first for all but the small
-//!    requests of quiet services, and then for those.
+//! 4. The live debt also sets a *ceiling* on all that the node takes, which falls more slowly than the fair rate. It
+//!    binds only where a great many services are too much together. The small requests of quiet services pass it.
+//! 5. If the debt goes on growing all the same, the ceiling falls further, and then the fair rate of those requests.
 //!
-//! The debt grows while more is admitted than compactors can take, which lowers the fair rate until it
-//! no longer does. That is max-min fairness, with no estimate of the capacity.
+//! The debt grows while more is admitted than compactors can take, which lowers both limits until it
+//! no longer does. That needs no estimate of the capacity. `storm` holds the whole loop to a level rate.
 //!
 //! To be judged, a request must have been read and decompressed. In a flood that would take the time
 //! of the admitted ones, so beyond a budget requests are refused unread, unless the last one on their
@@ -41,14 +42,17 @@ const QUIET_RATE: f64 = 1_000.0;
 const RATE_PER_CORE_MAX: f64 = 200_000.0;
 /// To tell a request's records from its length.
 const BYTES_PER_RECORD: usize = 256;
-/// Seconds of debt over which the strain on live records, and on late ones, rises from 0 to 1.
-const DEBT_BANDS: [Range<f64>; 2] = [3.0..9.0, 0.5..3.0];
+/// Seconds of debt over which the strain on live records, and on late ones, rises from 0 to 1. The debt follows a
+/// change of the rate 3 to 5 s later, and narrower bands would swing.
+const DEBT_BANDS: [Range<f64>; 2] = [3.0..18.0, 0.5..12.0];
+/// The seconds of live debt that halve the ceiling. Likewise, fewer would swing.
+const CEILING_HALF_LIFE: f64 = 3.5;
 /// The same, of seconds in this node's queues. From one second on, it reads only small requests.
 const QUEUE_BANDS: [Range<f64>; 2] = [0.5..1.0, 0.2..0.5];
-/// Summaries fall due 20 s after their rows, so the debt may grow for that long from what was let in before.
-const DEBT_DELAY: Duration = Duration::from_secs(30);
-/// Seconds of further debt over which the strain rises from 1 to 2: on others, and on quiet senders.
-const OVERRUN_BANDS: [Range<f64>; 2] = [0.0..3.0, 3.0..9.0];
+/// The debt may grow for so long from what was let in before, whose acks may be slow.
+const DEBT_DELAY: Duration = Duration::from_secs(10);
+/// Seconds of further debt over which the strain on quiet senders rises from 1 to 2.
+const OVERRUN_BAND: Range<f64> = 3.0..9.0;
 /// Rates are of the last one or two of these.
 const PERIOD: Duration = Duration::from_secs(1);
 /// For how long after a live request late ones give way.
@@ -80,6 +84,10 @@ struct Recent {
     /// The last, and the one that is under way.
     periods: [Period; 2],
     began: Instant,
+    /// The records a second that were admitted, of all services, and when that was so. It decays smoothly: by periods, a
+    /// node at its ceiling could take twice that in one and nothing in the next.
+    rate: f64,
+    rate_at: Instant,
     last_live_request: Option<Instant>,
     /// Since when the live debt has been past its band, and the least that it has been since [`DEBT_DELAY`]
     /// after that.
@@ -139,6 +147,8 @@ impl Shedder {
         let recent = Mutex::new(Recent {
             periods: Default::default(),
             began: Instant::now(),
+            rate: 0.0,
+            rate_at: Instant::now(),
             last_live_request: None,
             overrun: None,
         });
@@ -167,12 +177,22 @@ impl Shedder {
         let tenants = wasted.clone().map(HashMap::len).max().unwrap_or(0);
         let own: Duration = wasted.filter_map(|it| it.get(&hash_of(tenant))).sum();
         let budget = if queue.as_secs_f64() > QUEUE_BANDS[0].start {
-            let admitted = (recent.periods.iter()).flat_map(|it| it.admitted_by_tenant.values());
-            admitted.sum::<u64>() as f64 / RATE_PER_CORE_MAX * WASTE_SHARE_MAX_WHEN_FULL
+            recent.admitted_records() as f64 / RATE_PER_CORE_MAX * WASTE_SHARE_MAX_WHEN_FULL
         } else {
             seconds * self.cores as f64 * WASTE_SHARE_MAX
         };
         own.as_secs_f64() * tenants as f64 > budget
+    }
+
+    /// The records a second, of all services together, beyond which only quiet senders get in.
+    fn ceiling(&self, live_debt: Duration, overrun: Duration) -> f64 {
+        let Range { start, end } = DEBT_BANDS[0];
+        match live_debt.as_secs_f64().min(end) + overrun.as_secs_f64() - start {
+            ..=0.0 => f64::INFINITY,
+            seconds => {
+                self.cores as f64 * RATE_PER_CORE_MAX * 0.5_f64.powf(seconds / CEILING_HALF_LIFE)
+            }
+        }
     }
 
     /// Geometric, so that a step in the strain takes the same share off any rate.
@@ -198,11 +218,16 @@ fn hash_of(tenant: &Tenant) -> u32 {
 }
 
 impl Recent {
+    fn admitted_records(&self) -> u64 {
+        let by_tenant = self.periods.iter().map(|it| &it.admitted_by_tenant);
+        by_tenant.flat_map(HashMap::values).sum()
+    }
+
     fn has_had_little(&self, tenant: u32) -> bool {
         let admitted = self.periods.iter().map(|it| &it.admitted_by_tenant);
         let tenants = admitted.clone().map(HashMap::len).max().unwrap_or(0);
-        let own: u64 = admitted.clone().filter_map(|it| it.get(&tenant)).sum();
-        2 * own * (tenants as u64) < admitted.flat_map(HashMap::values).sum()
+        let own: u64 = admitted.filter_map(|it| it.get(&tenant)).sum();
+        2 * own * (tenants as u64) < self.admitted_records()
     }
 
     /// By how much the live `debt` has grown although only quiet rates were let in.
@@ -220,6 +245,8 @@ impl Recent {
 
     /// Returns how many seconds the periods then cover.
     fn advance(&mut self) -> f64 {
+        let since = std::mem::replace(&mut self.rate_at, Instant::now()).elapsed();
+        self.rate *= (-since.div_duration_f64(PERIOD)).exp();
         let age = self.began.elapsed();
         if age >= PERIOD {
             let [_, last] = std::mem::take(&mut self.periods);
@@ -273,8 +300,9 @@ impl Sender {
     pub fn charge(&self) {
         let mut recent = self.shedder.recent.lock();
         recent.advance();
-        let period = &mut recent.periods[1];
         let records: u64 = self.runs.iter().map(|it| u64::from(it.1)).sum();
+        recent.rate += records as f64 / PERIOD.as_secs_f64();
+        let period = &mut recent.periods[1];
         *period.admitted_by_tenant.entry(self.tenant).or_default() += records;
         for (key, records) in &self.runs {
             count(&mut period.admitted_records, *key, *records);
@@ -306,11 +334,16 @@ impl Sender {
         let is_quiet = admitted + rate_in(|it| &it.refused_records) < QUIET_RATE;
         let is_spared = is_quiet && request_bytes <= SMALL_BODY_BYTES_MAX;
         let overrun = recent.overrun_at(self.strain.live_debt);
-        let strain = self.strain.by_age[usize::from(key == ALL_LATE)]
-            + within(overrun, &OVERRUN_BANDS[usize::from(is_spared)]);
+        let mut strain = self.strain.by_age[usize::from(key == ALL_LATE)];
+        let mut is_node_full = false;
+        if is_spared {
+            strain += within(overrun, &OVERRUN_BAND);
+        } else {
+            is_node_full = recent.rate > self.shedder.ceiling(self.strain.live_debt, overrun);
+        }
         let records = request_bytes / BYTES_PER_RECORD;
-        let is_over = admitted + records as f64 / seconds > self.shedder.fair_rate(strain)
-            && !recent.has_had_little(self.tenant);
+        let is_heavy = admitted + records as f64 / seconds > self.shedder.fair_rate(strain);
+        let is_over = (is_heavy || is_node_full) && !recent.has_had_little(self.tenant);
         self.connection.store(is_quiet && !is_over, Relaxed);
         if is_over {
             count(&mut recent.periods[1].refused_records, key, records as u32);
@@ -322,6 +355,9 @@ impl Sender {
         is_over
     }
 }
+
+#[cfg(test)]
+mod storm;
 
 #[cfg(test)]
 mod tests {

@@ -6,13 +6,14 @@
 //! The catalog marks what it takes to replace a derived object ([`Rederiving`]). Here its sources
 //! are read a file's worth at a time, and when none is left, one swap ends the work.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, sync::Arc};
 
 use itertools::Itertools;
 use stratum_catalog::LIVE_AGE_MAX;
-use stratum_model::{Entry, Kind, Nanos, Rederiving};
+use stratum_model::{DAY, Entry, Kind, Nanos, Rederiving};
 
 use super::{
+    Setbacks,
     job::{Files, Job, Step, bytes},
     limits::{Limits, memory_to_derive},
     ranges::{self, Division},
@@ -21,6 +22,7 @@ use super::{
         THIN_SUMMARY_WAIT,
     },
 };
+use crate::debt::Queue;
 
 /// A day with fewer is scanned in about the time of a look-up in a summary.
 const ROWS_TO_SUMMARIZE: u64 = 100_000;
@@ -81,6 +83,21 @@ impl<'a> Unsummarized<'a> {
     }
 }
 
+/// The rows of one stream's `unsummarized` files, each once for every job that it still needs. Days that are thin, or
+/// files that are set aside, may wait for good, and so are left out.
+pub(crate) fn owed(unsummarized: &[Arc<Entry>], now: Nanos, limits: Limits) -> Queue {
+    let setbacks = Setbacks::new(limits, now);
+    let tried = unsummarized.iter().filter(|it| setbacks.inputs_max(it) > 0);
+    let days = tried.into_group_map_by(|it| it.times.hull().max.div_euclid(DAY));
+    let mut owed = Queue::default();
+    for file in days.values().filter(|it| rows(it) >= DENSE_ROWS).flatten() {
+        let rows = file.rows * if file.covered { 1 } else { 2 };
+        owed.rows += rows;
+        owed.live_rows += rows * u64::from(file.times.hull().max >= now - LIVE_AGE_MAX);
+    }
+    owed
+}
+
 /// The entries are all of one day's. The newest files go first, since they are the likeliest to be
 /// wanted for a merge.
 pub(super) fn rederive(entries: &Files, limits: Limits, observer: &impl Observer) -> Vec<Job> {
@@ -129,4 +146,33 @@ fn jobs(step: Step, mut files: Files, limits: Limits) -> Vec<Job> {
 
 fn rows(files: &Files) -> u64 {
     files.iter().map(|file| file.rows).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_model::{HOUR, TimeRange};
+
+    use super::*;
+    use crate::policy::made_up_file;
+
+    #[test]
+    fn a_row_is_owed_once_for_each_job_that_it_needs_unless_its_day_is_thin() {
+        let now = 9 * DAY + 2 * HOUR;
+        let file = |(rows, age, covered)| {
+            Arc::new(Entry {
+                rows,
+                covered,
+                times: TimeRange::at(now - age).into(),
+                ..made_up_file(0, 1)
+            })
+        };
+        let files = [
+            (100_000, 0, false),
+            (30_000, 0, true),
+            (70_000, HOUR, true),
+            (90_000, DAY, true),
+        ];
+        let owed = owed(&files.map(file), now, Limits::within(1 << 30));
+        assert_eq!((owed.rows, owed.live_rows), (300_000, 230_000));
+    }
 }

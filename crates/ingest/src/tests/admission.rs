@@ -51,6 +51,7 @@ async fn a_compactors_debt_refuses_heavy_senders_and_the_status_names_them() {
         live_rows: 60_000_000,
         rows_per_second: 1_000_000,
         is_busy: true,
+        ..CompactorLoad::default()
     }));
     after_heartbeats().await;
     let refusal = write_as(&ingester, "burst", cluster.now, 2 << 20).await;
@@ -94,6 +95,7 @@ async fn a_flood_that_is_refused_unread_keeps_out_no_connection_of_a_quiet_servi
         live_rows: 60_000_000,
         rows_per_second: 1_000_000,
         is_busy: true,
+        ..CompactorLoad::default()
     }));
     tokio::time::sleep(Duration::from_secs(2)).await;
     for _ in 0..3 {
