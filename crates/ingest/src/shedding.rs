@@ -66,6 +66,7 @@ const WASTE_SHARE_MAX_WHEN_FULL: f64 = 0.05;
 const READ_BYTES_PER_SECOND: f64 = 1.5e9;
 
 const TOO_HEAVY: WriteError = WriteError::Overloaded("this service is sending more than its share");
+const FULL: WriteError = WriteError::Overloaded("more is sent than can be merged and summarized");
 const LATE: WriteError = WriteError::Overloaded("old records must wait for live ones");
 
 /// A hash of a tenant and a service.
@@ -137,7 +138,7 @@ pub(crate) struct Sender {
     runs: Vec<(Key, u32)>,
     is_late: bool,
     connection: IsQuiet,
-    /// That of its first record.
+    /// That of its first record, unless it was refused through no fault of that service's.
     pub service: Option<String>,
     pub was_refused: bool,
 }
@@ -283,9 +284,10 @@ impl Sender {
         if self.runs.last().is_none_or(|last| last.0 != key) && self.runs.len() < SERVICES_MAX {
             self.runs.push((key, 0));
         }
-        if is_first && self.is_over_its_share(key, request_bytes) {
+        if is_first && let Some(refusal) = self.refusal(key, request_bytes) {
             self.was_refused = true;
-            return Err(if key == ALL_LATE { LATE } else { TOO_HEAVY });
+            self.service.take_if(|_| refusal == FULL);
+            return Err(refusal);
         }
         Ok(())
     }
@@ -318,12 +320,12 @@ impl Sender {
         *recent.periods[1].wasted.entry(self.tenant).or_default() += reading + self.began.elapsed();
     }
 
-    fn is_over_its_share(&self, key: Key, request_bytes: usize) -> bool {
+    fn refusal(&self, key: Key, request_bytes: usize) -> Option<WriteError> {
         let mut recent = self.shedder.recent.lock();
         if !self.is_late {
             recent.last_live_request = Some(Instant::now());
         } else if (recent.last_live_request).is_none_or(|it| it.elapsed() > LIVE_LIFETIME) {
-            return false;
+            return None;
         }
         let seconds = recent.advance();
         let rate_in = |records: fn(&Period) -> &HashMap<Key, u32>| {
@@ -352,7 +354,11 @@ impl Sender {
             *recent.periods[1].wasted.entry(self.tenant).or_default() +=
                 reading + self.began.elapsed().min(reading * 4);
         }
-        is_over
+        is_over.then_some(match is_heavy {
+            _ if key == ALL_LATE => LATE,
+            true => TOO_HEAVY,
+            false => FULL,
+        })
     }
 }
 
@@ -441,6 +447,27 @@ mod tests {
         assert!(is_admitted("noisy", 0.0));
         let verdicts = ["noisy", "quiet", "quiet"].map(|it| is_admitted(it, 1.0));
         assert_eq!(verdicts, [false, true, false]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_at_its_ceiling_blames_no_service_and_takes_small_requests() {
+        let shedder = Shedder::new(1);
+        let debt = CompactionDebt {
+            total: 10 * PERIOD,
+            live: 10 * PERIOD,
+            is_being_paid: true,
+        };
+        let send = |service: usize, records| {
+            let strain = Strain::of(debt, Duration::ZERO);
+            let mut sender = shedder.begin(&Tenant::default(), strain, IsQuiet::default());
+            let verdict = sender.begin_run(&service.to_string(), 0, records * BYTES_PER_RECORD);
+            (0..records).for_each(|_| sender.count_record());
+            (verdict.map(|()| sender.charge()), sender.service)
+        };
+        let taken = (0..1_000).take_while(|&it| send(it, 500).0.is_ok()).count();
+        assert_eq!(taken, 101, "a quarter of a core's most");
+        assert_eq!(send(1_000, 500), (Err(FULL), None));
+        assert_eq!(send(1_001, 50).0, Ok(()));
     }
 
     #[tokio::test(start_paused = true)]
