@@ -80,7 +80,7 @@ These eight, in order, explain why Stratum has its shape.
 | [equal-times.md](equal-times.md) | the order of logs that have the same time |
 | [encodings.md](encodings.md), [open-files.md](open-files.md) | formats that can grow; times and attributes that other engines read rightly |
 | [tokens.md](tokens.md) | one rule for words in any script |
-| [compaction.md](compaction.md) | which files merge, and when |
+| [compaction.md](compaction.md), [hours.md](hours.md) | which files merge, and when; keeping files and merging level across the end of an hour |
 | [deriving.md](deriving.md) | summarizing files, and replacing lost indexes, without rewriting data |
 | [small-files.md](small-files.md) | 500 ingesters, and ten minutes without a compactor |
 | [summary-lag.md](summary-lag.md) | summaries after half the wait, and two failed ways to merge late rows sooner |

@@ -83,7 +83,7 @@ The slowest twentieth of people's queries spent 30 to 70% of their time in the q
 
 No earlier run had crossed one at this rate. Three faults followed each other. The first and the last were read from the code and the metrics, and have no test.
 
-1. **The finished hour was cut into tiny files** ([KN131](bugs/KN131-a-dense-hour-is-cut-into-tiny-files.md)). In the first minute there were 4,800 more files, and the writers uploaded a quarter more. Flushes slowed, some PUTs timed out, and a few hundred requests were stored without their senders being told.
+1. **The finished hour was cut into tiny files** ([KN131](bugs/fixed/KN131-a-dense-hour-is-cut-into-tiny-files.md)). In the first minute there were 4,800 more files, and the writers uploaded a quarter more. Flushes slowed, some PUTs timed out, and a few hundred requests were stored without their senders being told.
 2. **Those retries shut out all other writes.** Each waited 20 s for its stored rows to be verified, and meanwhile its whole batch counted as in flight. So each writer refused 185 requests a second and finished one flush in eight seconds, with half of its cores idle. Commit 7529dfd1 fixed that.
 3. **The retries themselves never ended** ([KN132](bugs/fixed/KN132-wide-retries-are-never-acknowledged.md)).
 

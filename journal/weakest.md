@@ -4,7 +4,7 @@ This is the state of release 0.4, worst first. Each item links to its evidence. 
 
 1. **Ingest at the full rate does not recover from a flood of retries.** A retry is acknowledged only once every row group that may hold its rows has been read, and a request with hundreds of services meets nearly every file of its hour. Those reads time out, start again on the next node, and fill the writers' links. [On real machines](half-an-hour.md) 457 retries never got an answer, and after a lost zone the rate fell to a tenth and stayed there. With one cause fixed, a second half hour kept the rate, but 385 such retries kept the writers busy to its end, and the queries' p99 rose to 31 s. Nothing was lost or doubled in the runs that could be counted.
    Let a few checks finish and refuse the others unread, or let a retry's receipt name its file ([KN132](bugs/fixed/KN132-wide-retries-are-never-acknowledged.md)).
-2. **The end of a dense hour makes tens of thousands of tiny files,** which is what began that flood ([KN131](bugs/KN131-a-dense-hour-is-cut-into-tiny-files.md)). No benchmark on one machine crosses an hour at the full rate, so no tuning ever saw it. The merge policy needs a simulation that counts files at the full rate.
+2. **The end of a dense hour makes tens of thousands of tiny files,** which is what began that flood ([KN131](bugs/fixed/KN131-a-dense-hour-is-cut-into-tiny-files.md)). No benchmark on one machine crosses an hour at the full rate, so no tuning ever saw it. The merge policy needs a simulation that counts files at the full rate.
 3. **The main number misses its target, and flatters.** [The replay](final-numbers.md) ends after 70 s, with a free network and equal nodes. On real machines the slowest class took 2 s in the first minutes, and 4 s and more once the recent past was dense. Even an idle cluster misses 500 ms.
    The largest causes are pages that the lists cannot place and that read thousands of row groups, searches for traces that take ten rounds, and scans whose threads take cores from transfers ([the last tuning](last-tuning.md)).
 4. **A storm is survived only by people's queries, and only on one machine.** Their p99 is about 10 s against a target of 1, and up to half of the panels' refreshes fail. Once summaries lag, counts scan files that neither a summary nor the window has. Shedding by the age of unsummarized rows was designed, and not built.

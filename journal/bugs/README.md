@@ -19,7 +19,7 @@ Found on release 0.3, or while its bugs were fixed. VA are of kinds that people 
 | [WL4](fixed/WL4-a-retry-reads-the-ids-of-its-second.md) | A retry reads every page of the ids of its second | fixed |
 | [KN133](fixed/KN133-registrars-read-more-each-minute.md) | At the full rate the registrars read more each minute | fixed |
 | [KN132](fixed/KN132-wide-retries-are-never-acknowledged.md) | Hundreds of wide retries are never acknowledged | fixed |
-| [KN131](KN131-a-dense-hour-is-cut-into-tiny-files.md) | The end of a dense hour makes tens of thousands of tiny files | open |
+| [KN131](fixed/KN131-a-dense-hour-is-cut-into-tiny-files.md) | The end of a dense hour makes tens of thousands of tiny files | fixed |
 | [KN130](KN130-a-node-aborts-as-it-exits.md) | A node can abort as it exits | open; release 0.3 has it too |
 | [KN129](fixed/N-masking-misses-some-notations.md) | Masking missed three notations | fixed |
 | [N](fixed/N-a-flush-of-many-words-passes-the-memory.md) | A flush of many distinct words takes an ingester past its memory | fixed; caused by a speed-up |

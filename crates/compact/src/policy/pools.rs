@@ -5,10 +5,14 @@
 //! goes to the window that holds its middle, so it need not be cut at the edges. Late rows make
 //! files that are too wide for any window, or too small to be worth rewriting one for. Those are
 //! sorted again among themselves, and being thin get long windows.
+//!
+//! A dense hour takes no file that reaches far out of it. Those of late rows would keep it from settling
+//! for as long as they come, and then make all its files as wide as themselves. They are pooled by the
+//! turn of the hour that they lie across.
 
 use std::collections::BTreeMap;
 
-use stratum_model::{DAY, HOUR, Nanos};
+use stratum_model::{DAY, HOUR, MINUTE, Nanos};
 
 use super::{
     job::{Files, bytes},
@@ -19,6 +23,8 @@ use super::{
 const WINDOWS: [Nanos; 5] = [DAY, 12 * HOUR, 6 * HOUR, 3 * HOUR, HOUR];
 /// A window's smallest file is a stray if it is this many times smaller than the next.
 const STRAY_RATIO: u64 = 16;
+/// How far a file may reach out of a dense hour.
+const OVERHANG_MAX: Nanos = MINUTE;
 
 /// Every pool with something to merge.
 pub(super) fn of_day(files: Files, limits: Limits) -> Vec<Files> {
@@ -26,10 +32,14 @@ pub(super) fn of_day(files: Files, limits: Limits) -> Vec<Files> {
         limits,
         pools: Vec::new(),
         strays: Some(Vec::new()),
+        across_hours: BTreeMap::new(),
     };
     sorter.divide(files, &WINDOWS);
     let strays = sorter.strays.take().unwrap_or_default();
     sorter.divide(strays, &WINDOWS);
+    for files in std::mem::take(&mut sorter.across_hours).into_values() {
+        sorter.add_pool(files, false);
+    }
     sorter.pools
 }
 
@@ -38,13 +48,18 @@ struct Sorter<'a> {
     pools: Vec<Files<'a>>,
     /// `None` while the strays themselves are being sorted.
     strays: Option<Files<'a>>,
+    /// By the number of the hour that begins within them.
+    across_hours: BTreeMap<Nanos, Files<'a>>,
 }
 
 impl<'a> Sorter<'a> {
     /// Sorts the files of one window, whose length is the first of `windows`.
     fn divide(&mut self, files: Files<'a>, windows: &[Nanos]) {
-        if files.len() < 2 || self.fit_in_one(&files) || windows.len() == 1 {
+        if files.len() < 2 || self.fit_in_one(&files) {
             return self.add_pool(files, windows[0] < DAY);
+        }
+        if windows.len() == 1 {
+            return self.add_dense_hour(files);
         }
         let length = windows[1];
         let (mut wide, mut parts) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
@@ -68,6 +83,23 @@ impl<'a> Sorter<'a> {
         for part in parts.into_values() {
             self.divide(part, &windows[1..]);
         }
+    }
+
+    fn add_dense_hour(&mut self, files: Files<'a>) {
+        let mut within = Vec::new();
+        for file in files {
+            let hull = file.times.hull();
+            let [first, last] = [
+                hull.min.saturating_add(OVERHANG_MAX),
+                hull.max.saturating_sub(OVERHANG_MAX),
+            ]
+            .map(|time| time.div_euclid(HOUR));
+            match first < last {
+                true => self.across_hours.entry(last).or_default().push(file),
+                false => within.push(file),
+            }
+        }
+        self.add_pool(within, false);
     }
 
     fn add_pool(&mut self, mut files: Files<'a>, may_shed: bool) {
