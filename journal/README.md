@@ -159,6 +159,7 @@ These eight, in order, explain why Stratum has its shape.
 |---|---|
 | [search-language.md](search-language.md), [web-ui.md](web-ui.md) | what people type and see |
 | [loki-queries.md](loki-queries.md) | what is kept of a pushed line, where LogQL's stages run, and why its windows cost a second request |
+| [logql-by-lokis-source.md](logql-by-lokis-source.md) | line breaks, parsers that stop early and derived labels, where Loki's source and its manual differ |
 | [loki-from-summaries.md](loki-from-summaries.md) | how summaries rule out the edges of windows and list streams, with no flag for older ones |
 | [members.md](members.md), [two-readings.md](two-readings.md) | members of lists and maps without losing the shortcuts; when only the rows can tell what a search means |
 | [invariants-of-queries.md](invariants-of-queries.md) | each row counted once, and no query without a principal, as an assertion and a type |

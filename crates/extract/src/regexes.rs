@@ -105,7 +105,7 @@ impl CompiledRegex {
     }
 
     /// Whether one search of so long a text is sure to end in seconds.
-    pub(crate) fn can_search(&self, text_bytes: usize) -> bool {
+    pub fn can_search(&self, text_bytes: usize) -> bool {
         self.positions.saturating_mul(text_bytes) <= SEARCH_STEPS_MAX
     }
 

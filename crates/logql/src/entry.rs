@@ -18,6 +18,9 @@ pub type Labels = BTreeMap<String, String>;
 pub enum Category {
     Stream,
     Metadata,
+    /// Metadata that Stratum made, and that Loki would not have. Stages can read it, a parser overwrites it, and a
+    /// series has it only if the query names it.
+    Derived,
     Parsed,
 }
 
@@ -27,6 +30,8 @@ pub struct Entry<'a> {
     pub labels: BTreeMap<Cow<'a, str>, (Category, Cow<'a, str>)>,
     /// The names that a stage has set, even if a later one has dropped them.
     written: BTreeSet<String>,
+    /// The stream's labels that `label_format` has overwritten. Their names are still taken.
+    overwritten: BTreeSet<String>,
     pub(crate) unwrapped: f64,
 }
 
@@ -49,16 +54,23 @@ impl Entry<'_> {
     }
 
     /// For a parser that was given names. It does overwrite, unless the name has to be changed.
-    pub(crate) fn extract_listed(&mut self, mut found: Vec<(&str, Option<String>)>) {
-        found.sort_by_key(|it| self.is_stored(it.0));
-        for (name, value) in found {
-            match value {
-                None if self.get(name).is_none() => self.set(name.to_owned(), String::new()),
-                None => {}
-                Some(value) if self.is_stored(name) => self.extract(name, &value),
-                Some(value) => self.put(name.to_owned(), value),
-            }
+    pub(crate) fn extract_listed(&mut self, name: &str, value: &str) {
+        match self.is_stored(name) {
+            true => self.extract(name, value),
+            false => self.put(name.to_owned(), value.to_owned()),
         }
+    }
+
+    /// A name that was listed and not found is an empty label.
+    pub(crate) fn fill_listed(&mut self, name: &str) {
+        if self.get(name).is_none() {
+            self.put(name.to_owned(), String::new());
+        }
+    }
+
+    /// Whether stages have set all of these.
+    pub(crate) fn has_written(&self, names: &BTreeSet<String>) -> bool {
+        names.is_subset(&self.written)
     }
 
     /// The line stays, and a metric query that meets it fails.
@@ -68,11 +80,20 @@ impl Entry<'_> {
     }
 
     fn set(&mut self, name: String, value: String) {
+        match self.labels.get(&*name) {
+            Some((Category::Stream, _)) => _ = self.overwritten.insert(name.clone()),
+            Some(_) => {}
+            None => _ = self.overwritten.remove(&name),
+        }
         (self.labels).insert(name.into(), (Category::Parsed, value.into()));
     }
 
     fn is_stored(&self, name: &str) -> bool {
-        (self.labels.get(name)).is_some_and(|it| it.0 != Category::Parsed)
+        self.labels.get(name).is_some_and(|it| match it.0 {
+            Category::Stream | Category::Metadata => true,
+            Category::Derived => false,
+            Category::Parsed => self.overwritten.contains(name),
+        })
     }
 
     fn free_name(&self, name: &str) -> String {

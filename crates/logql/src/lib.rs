@@ -30,4 +30,4 @@ pub use program::Program;
 pub use syntax::{
     Assignment, Comparison, Filter, Grouping, Item, LineFilter, Matcher, Stage, Unit,
 };
-pub use task::{Task, Wanted};
+pub use task::{Needs, Task, Wanted};

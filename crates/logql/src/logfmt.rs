@@ -4,6 +4,8 @@
 
 use std::borrow::Cow;
 
+use crate::json::closing_quote;
+
 /// Each key with its value, which may be empty. `None` stands for a pair that is malformed.
 pub(crate) fn pairs(line: &str) -> impl Iterator<Item = Option<(&str, Cow<'_, str>)>> {
     let mut rest = line;
@@ -34,15 +36,6 @@ fn is_space(character: char) -> bool {
 
 fn split_at_first(text: &str, is_end: impl Fn(char) -> bool) -> (&str, &str) {
     text.split_at(text.find(is_end).unwrap_or(text.len()))
-}
-
-fn closing_quote(string: &str) -> Option<usize> {
-    let mut is_escaped = false;
-    string.bytes().position(|byte| {
-        let closes = byte == b'"' && !is_escaped;
-        is_escaped = byte == b'\\' && !is_escaped;
-        closes
-    })
 }
 
 /// The escapes are those of JSON, and one for the apostrophe.

@@ -1,13 +1,16 @@
 //! Compiles stages, and passes an entry through them from left to right.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::{Bound, ControlFlow},
+};
 
 use itertools::Itertools;
 use stratum_extract::RegexBudget;
 
 use crate::{
     captures::Pattern,
-    entry::{ERROR, ERROR_DETAILS, Entry, label_name},
+    entry::{Category, ERROR, ERROR_DETAILS, Entry, label_name},
     error::{Allowance, Check, Error, Result, unsupported},
     json, logfmt,
     re2::{self, Regex},
@@ -23,7 +26,8 @@ pub(crate) enum Step {
     Json,
     JsonPaths(Vec<(String, Vec<json::Step<'static>>)>),
     Logfmt {
-        listed: Vec<(String, String)>,
+        /// The labels to extract, by the name that their key makes.
+        listed: BTreeMap<String, Vec<String>>,
         is_strict: bool,
         keeps_empty: bool,
     },
@@ -62,6 +66,8 @@ pub(crate) enum LabelTest {
 pub(crate) struct Compiler<'a> {
     pub regexes: &'a RegexBudget,
     pub names: BTreeSet<String>,
+    /// Those of them that Loki would tell its parsers to look for.
+    pub required: BTreeSet<String>,
     pub reads_line: bool,
 }
 
@@ -71,8 +77,12 @@ impl Compiler<'_> {
             true => self.regex(&re2::translate_anchored(&matcher.value)?)?,
             false => TextTest::Equals(matcher.value.clone()),
         };
-        let name = self.read(&matcher.name);
-        Ok(LabelTest::Text(name, test, matcher.is_negated))
+        self.names.insert(matcher.name.clone());
+        Ok(LabelTest::Text(
+            matcher.name.clone(),
+            test,
+            matcher.is_negated,
+        ))
     }
 
     pub fn stage(&mut self, stage: &Stage) -> Result<Step> {
@@ -101,7 +111,11 @@ impl Compiler<'_> {
                 is_strict,
                 keeps_empty,
             } => Step::Logfmt {
-                listed: listed.clone(),
+                listed: (listed.iter())
+                    .map(|(name, key)| (label_name(key).into_owned(), name.clone()))
+                    .into_group_map()
+                    .into_iter()
+                    .collect(),
                 is_strict,
                 keeps_empty,
             },
@@ -159,7 +173,12 @@ impl Compiler<'_> {
         Ok(match filter {
             Filter::All(parts) => LabelTest::All(each(parts)?),
             Filter::Any(parts) => LabelTest::Any(each(parts)?),
-            Filter::Text(matcher) => self.matcher(matcher)?,
+            Filter::Text(matcher) => {
+                if !matcher.is_idle() {
+                    self.read(&matcher.name);
+                }
+                self.matcher(matcher)?
+            }
             Filter::Amount(name, comparison, bound, unit) => {
                 LabelTest::Amount(self.read(name), *comparison, *bound, *unit)
             }
@@ -172,13 +191,14 @@ impl Compiler<'_> {
 
     fn template(&mut self, source: &str) -> Result<Template> {
         let template = Template::new(source, self.regexes)?;
-        self.names.extend(template.fields.iter().cloned());
+        template.fields.iter().for_each(|it| _ = self.read(it));
         self.reads_line |= template.reads_line;
         Ok(template)
     }
 
     fn read(&mut self, name: &str) -> String {
         self.names.insert(name.to_owned());
+        self.required.insert(name.to_owned());
         name.to_owned()
     }
 }
@@ -194,17 +214,14 @@ impl TextTest {
 }
 
 impl LabelTest {
-    /// The parts of a junction are tried only as far as they must be, since a comparison may mark an error.
+    /// A comparison may mark an error, so it matters that Loki tries every part of an `and`, but not of an `or`.
     pub fn holds(&self, entry: &mut Entry, check: Check) -> Result<bool> {
         match self {
-            Self::All(parts) | Self::Any(parts) => {
-                let deciding = matches!(self, Self::Any(_));
-                for part in parts {
-                    if part.holds(entry, check)? == deciding {
-                        return Ok(deciding);
-                    }
-                }
-                Ok(!deciding)
+            Self::All(parts) => {
+                (parts.iter()).try_fold(true, |all, part| Ok(part.holds(entry, check)? && all))
+            }
+            Self::Any(parts) => {
+                (parts.iter()).try_fold(false, |any, part| Ok(any || part.holds(entry, check)?))
             }
             Self::Text(name, test, is_negated) => {
                 Ok(test.holds(entry.get(name).unwrap_or_default(), check)? != *is_negated)
@@ -237,6 +254,8 @@ fn unreadable(unit: Unit) -> &'static str {
 pub(crate) struct Run<'a> {
     /// Parsers may leave out the labels that are not among these.
     pub names: Option<&'a BTreeSet<String>>,
+    /// Parsers stop once stages have set all of these.
+    pub required: Option<&'a BTreeSet<String>>,
     pub allowance: Allowance,
     pub check: Check<'a>,
 }
@@ -280,9 +299,17 @@ impl Run<'_> {
                         listed.insert(name.as_str());
                     }
                 }
-                entry.labels.retain(|name, _| match drops_listed {
-                    true => !listed.contains(&**name),
-                    false => listed.contains(&**name) || [ERROR, ERROR_DETAILS].contains(&&**name),
+                entry.labels.retain(|name, (category, _)| {
+                    if !drops_listed && *category == Category::Derived {
+                        // If it stays, the query has named it.
+                        *category = Category::Metadata;
+                    }
+                    match drops_listed {
+                        true => !listed.contains(&**name),
+                        false => {
+                            listed.contains(&**name) || [ERROR, ERROR_DETAILS].contains(&&**name)
+                        }
+                    }
                 });
             }
             Step::Unwrap(name, unit) => match entry.get(name).filter(|it| !it.is_empty()) {
@@ -302,33 +329,38 @@ impl Run<'_> {
     }
 
     fn parse(&mut self, parser: &Step, line: &str, entry: &mut Entry) -> Result<()> {
-        let names = self.names;
-        let mut extract = |key: &str, value: &str| {
-            let name = label_name(key);
-            if name == ERROR || names.is_none_or(|it| it.contains(&*name)) {
-                entry.extract(&name, value);
-            }
+        let mut sink = Sink {
+            entry,
+            names: self.names,
+            required: self.required,
         };
+        if sink.is_full() {
+            return Ok(());
+        }
         let not_json =
             |entry: &mut Entry| entry.fail("JSONParserErr", "the line is not a JSON object");
         match parser {
             Step::Json => {
-                if !json::for_each_field(line, &mut self.allowance, &mut extract)? {
+                if json::read_fields(line, &mut self.allowance, &mut sink)?.is_err() {
                     not_json(entry);
                 }
             }
             // Loki looks only at the first character, and takes what it finds before any break.
             Step::JsonPaths(_) if line.is_empty() => {}
-            Step::JsonPaths(_) if !line.trim_ascii_start().starts_with(['{', '[', '"']) => {
-                not_json(entry)
-            }
+            Step::JsonPaths(_) if !line.starts_with(['{', '[', '"']) => not_json(entry),
             Step::JsonPaths(paths) => {
-                let mut found = Vec::new();
                 for (name, path) in paths {
                     (self.check)()?;
-                    found.push((name.as_str(), json::at(line, path, &mut self.allowance)?));
+                    match json::at(line, path) {
+                        Some(Ok(value)) => {
+                            self.allowance.spend(value.len())?;
+                            entry.extract_listed(name, &value);
+                        }
+                        Some(Err(json::Malformed)) => not_json(entry),
+                        None => {}
+                    }
                 }
-                entry.extract_listed(found);
+                paths.iter().for_each(|it| entry.fill_listed(&it.0));
             }
             Step::Logfmt {
                 listed,
@@ -340,34 +372,77 @@ impl Run<'_> {
                     is_broken = *is_strict && pair.is_none();
                     !is_broken
                 });
-                let pairs = Vec::from_iter(pairs.flatten());
-                if listed.is_empty() {
-                    let kept = pairs.iter().filter(|it| *keeps_empty || !it.1.is_empty());
-                    kept.for_each(|(key, value)| extract(key, value));
+                for (key, value) in pairs.flatten() {
+                    if listed.is_empty() && (*keeps_empty || !value.is_empty()) {
+                        sink.extract(key, &value);
+                    }
+                    for name in listed.get(&*label_name(key)).into_iter().flatten() {
+                        self.allowance.spend(name.len() + value.len())?;
+                        sink.entry.extract_listed(name, &value);
+                    }
+                    if sink.is_full() {
+                        break;
+                    }
                 }
-                let mut found = Vec::new();
-                for (name, key) in listed {
-                    let value = pairs.iter().find(|it| it.0 == key).map(|it| &*it.1);
-                    self.allowance.spend(value.map_or(0, str::len))?;
-                    found.push((name.as_str(), value.map(str::to_owned)));
-                }
-                entry.extract_listed(found);
+                listed
+                    .values()
+                    .flatten()
+                    .for_each(|it| entry.fill_listed(it));
                 if is_broken {
                     entry.fail("LogfmtParserErr", "the line has a malformed pair");
                 }
             }
-            Step::Pattern(pattern) => pattern.for_each_capture(line, extract),
+            Step::Pattern(pattern) => {
+                pattern.for_each_capture(line, |name, value| sink.extract(name, value))
+            }
             Step::Regexp(regex) => {
                 let groups = regex.groups(line, 1, self.check)?.into_iter().flatten();
                 for (name, place) in regex.names().zip(groups) {
                     let Some(name) = name else { continue };
                     let value = &line[place.unwrap_or(0..0)];
                     self.allowance.spend(value.len())?;
-                    extract(name, value);
+                    sink.extract(name, value);
                 }
             }
             _ => unreachable!("it is a parser"),
         }
         Ok(())
+    }
+}
+
+/// Takes what a parser finds. The names are those of [`Run`].
+struct Sink<'a, 'e> {
+    entry: &'a mut Entry<'e>,
+    names: Option<&'a BTreeSet<String>>,
+    required: Option<&'a BTreeSet<String>>,
+}
+
+impl Sink<'_, '_> {
+    fn extract(&mut self, key: &str, value: &str) {
+        let name = label_name(key);
+        if name == ERROR || self.names.is_none_or(|it| it.contains(&*name)) {
+            self.entry.extract(&name, value);
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.required.is_some_and(|it| self.entry.has_written(it))
+    }
+}
+
+impl json::Fields for Sink<'_, '_> {
+    fn enters(&self, name: &str) -> bool {
+        self.required.is_none_or(|required| {
+            let mut later = required.range::<str, _>((Bound::Included(name), Bound::Unbounded));
+            later.next().is_some_and(|it| it.starts_with(name))
+        })
+    }
+
+    fn take(&mut self, name: &str, value: &str) -> ControlFlow<()> {
+        self.extract(name, value);
+        match self.is_full() {
+            true => ControlFlow::Break(()),
+            false => ControlFlow::Continue(()),
+        }
     }
 }

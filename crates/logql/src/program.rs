@@ -17,7 +17,7 @@ use crate::{
     error::{Allowance, Check, Error, Result},
     pipeline::{Compiler, LabelTest, Run, Step},
     stored::{Cells, DETECTED_LEVEL},
-    syntax::{Grouping, Stage},
+    syntax::{Filter, Grouping, Stage},
     task::{Task, Wanted},
 };
 
@@ -30,6 +30,10 @@ pub struct Program {
     unwrapped: Option<String>,
     /// The labels that matter to what it gives. `None` if all do.
     pub names: Option<BTreeSet<String>>,
+    /// Parsers stop once they have these. `None` if they read whole lines. See [`Needs::by`](crate::Needs::by).
+    pub required: Option<BTreeSet<String>>,
+    /// The derived labels that a series may have.
+    named: BTreeSet<String>,
     pub reads_line: bool,
 }
 
@@ -39,19 +43,39 @@ impl Program {
         let mut compiler = Compiler {
             regexes,
             names: BTreeSet::new(),
+            required: BTreeSet::new(),
             reads_line: task.wanted == Wanted::Bytes,
         };
         let selector = task.selector.iter().map(|it| compiler.matcher(it));
         let selector = selector.try_collect()?;
-        let steps = task.stages.iter().map(|it| compiler.stage(it));
-        let steps = steps.try_collect()?;
+        let leading = task.stages.iter().take_while(|it| only_tests_texts(it));
+        let mut steps: Vec<_> = leading.map(|it| compiler.stage(it)).try_collect()?;
+        // No parser can give the labels that those have read.
+        compiler.required.clear();
+        for stage in &task.stages[steps.len()..] {
+            steps.push(compiler.stage(stage)?);
+        }
+        let by = task.needs.by.iter().flatten();
+        let required = task.needs.by.is_some().then(|| {
+            let names = compiler.required.iter().chain(by.clone());
+            let with_base = |name: &String| {
+                let base = name.strip_suffix(EXTRACTED).unwrap_or(name);
+                [name.clone(), base.to_owned()]
+            };
+            names.flat_map(with_base).collect()
+        });
         let shown = match &task.wanted {
             Wanted::Series(Grouping::By(names)) => Some(&names[..]),
             Wanted::Series(Grouping::Without(_)) | Wanted::Stream => None,
             Wanted::Nothing | Wanted::Unwrapped | Wanted::Bytes => Some(&[][..]),
         };
         let names = shown.map(|shown| {
-            let names = compiler.names.iter().chain(shown).map(String::as_str);
+            let names = compiler
+                .names
+                .iter()
+                .chain(shown)
+                .chain(by.clone())
+                .map(String::as_str);
             // Whether a label has the suffix depends on the one without.
             let bases =
                 |name| std::iter::successors(Some(name), |it: &&str| it.strip_suffix(EXTRACTED));
@@ -66,6 +90,8 @@ impl Program {
                 _ => None,
             }),
             names,
+            required,
+            named: task.needs.named.iter().cloned().collect(),
             reads_line: compiler.reads_line,
         })
     }
@@ -132,6 +158,7 @@ impl Program {
         }
         let mut run = Run {
             names: self.names.as_ref(),
+            required: self.required.as_ref(),
             allowance: Allowance::of_row(),
             check,
         };
@@ -155,16 +182,37 @@ impl Program {
         };
         match &self.wanted {
             Wanted::Nothing => String::new(),
-            Wanted::Series(grouping) => object(&|name, _| {
-                let is_spent = self.unwrapped.as_deref() == Some(name)
-                    && matches!(grouping, Grouping::Without(_));
-                grouping.keeps(name) && !is_spent || [ERROR, ERROR_DETAILS].contains(&name)
+            Wanted::Series(grouping) => object(&|name, category| match (name, grouping) {
+                (ERROR, _) => true,
+                // Without their error they are a label only where Loki groups nothing.
+                (ERROR_DETAILS, _) => {
+                    entry.get(ERROR).is_some()
+                        || *grouping == Grouping::EVERY_LABEL && self.unwrapped.is_none()
+                }
+                (_, Grouping::By(_)) => grouping.keeps(name),
+                (_, Grouping::Without(_)) => {
+                    grouping.keeps(name)
+                        && self.unwrapped.as_deref() != Some(name)
+                        && (category != Category::Derived || self.named.contains(name))
+                }
             }),
             Wanted::Stream => object(&|_, category| category == Category::Stream),
             Wanted::Unwrapped => format!("{:e}", entry.unwrapped),
             Wanted::Bytes => entry.line.len().to_string(),
         }
     }
+}
+
+/// Whether it can neither set a label nor mark an error.
+fn only_tests_texts(stage: &Stage) -> bool {
+    fn has_no_amount(filter: &Filter) -> bool {
+        match filter {
+            Filter::All(parts) | Filter::Any(parts) => parts.iter().all(has_no_amount),
+            Filter::Text(_) => true,
+            Filter::Amount(..) => false,
+        }
+    }
+    matches!(stage, Stage::Line(_)) || matches!(stage, Stage::Filter(it) if has_no_amount(it))
 }
 
 /// Some columns, as texts.

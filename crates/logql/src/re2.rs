@@ -9,8 +9,6 @@ use stratum_extract::{CompiledRegex, RegexBudget, RegexUse};
 
 use crate::error::{Check, Error, Result, unsupported};
 
-/// A search for groups cannot be left half way. So many steps take a few seconds at worst.
-const CAPTURE_STEPS_MAX: usize = 1 << 28;
 /// RE2's.
 const COUNT_MAX: u32 = 1000;
 
@@ -20,6 +18,7 @@ pub fn translate(source: &str) -> Result<String> {
         |reason: &str| Error::Invalid(format!("the regular expression {source:?} {reason}"));
     let (mut rest, mut out, mut depth) = (source, String::new(), 0_usize);
     let mut follows_repetition = false;
+    let tail = source.rsplit(":]").next().unwrap_or_default().len();
     while let Some(first) = take(&mut rest) {
         let count = (first == '{').then(|| count(rest)).flatten();
         let repeats = count.is_some() || matches!(first, '*' | '+' | '?');
@@ -41,7 +40,7 @@ pub fn translate(source: &str) -> Result<String> {
                 out += &escape(text);
             }
             ('\\', _) => out += &escaped(&mut rest, false)?,
-            ('[', _) => class(&mut rest, &mut out)?,
+            ('[', _) => class(&mut rest, tail, &mut out)?,
             ('(', _) => {
                 depth += 1;
                 out.push('(');
@@ -147,8 +146,8 @@ fn escaped(rest: &mut &str, is_in_class: bool) -> Result<String> {
     })
 }
 
-/// What follows a `[`.
-fn class(rest: &mut &str, out: &mut String) -> Result<()> {
+/// What follows a `[`. The last `tail` bytes have no `:]`, so a search for one never fails, and none is repeated.
+fn class(rest: &mut &str, tail: usize, out: &mut String) -> Result<()> {
     out.push('[');
     if let Some(after) = rest.strip_prefix('^') {
         out.push('^');
@@ -160,10 +159,11 @@ fn class(rest: &mut &str, out: &mut String) -> Result<()> {
         None => Err(Error::invalid("a regular expression lacks a `]`")),
     };
     loop {
-        if let Some((name, after)) = rest.strip_prefix("[:").and_then(|it| it.split_once(":]")) {
+        let named = rest.strip_prefix("[:").filter(|it| it.len() > tail);
+        if let Some((name, after)) = named.and_then(|it| it.split_once(":]")) {
             let names = "alnum alpha ascii blank cntrl digit graph lower print punct space upper word xdigit";
             if !(names.split(' ')).any(|it| it == name.strip_prefix('^').unwrap_or(name)) {
-                return Err(Error::Invalid(format!("[:{name}:] is no class")));
+                return Err(Error::Invalid(format!("[:{name:.40}:] is no class")));
             }
             out.extend(["[:", name, ":]"]);
             *rest = after;
@@ -217,8 +217,8 @@ impl Regex {
     /// Of the first matches that do not overlap, at most `limit`.
     pub fn groups(&self, text: &str, limit: usize, check: Check) -> Result<Vec<Groups>> {
         let regex = &self.0.regex;
-        // A state takes more than this many bytes.
-        if text.len().saturating_mul(regex.memory_usage() / 32) > CAPTURE_STEPS_MAX {
+        // A search for groups cannot be left half way.
+        if !self.0.can_search(text.len()) {
             return match self.is_match(text, check)? {
                 true => Err(Error::invalid(
                     "a line is too long for so large a regular expression",

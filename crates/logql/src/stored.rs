@@ -9,19 +9,26 @@
 //! A log that came by Loki's route also has attributes, ids and a host that were read from its line. They would be
 //! no labels in Loki, so [`PUSHED_KEYS`] lists those that were sent.
 //!
+//! Nor would Loki have what Stratum adds to any other log: the fields and ids that `_types` marks as parsed, a uid, and
+//! Stratum's own attributes. Those are [derived](Category::Derived).
+//!
 //! A key becomes a name by [`label_name`], so several keys can give one name. Then its first [spelling](spellings)
 //! wins, or else the least key.
 
 use std::{borrow::Cow, collections::BTreeSet};
 
 use itertools::Itertools;
-use stratum_format::{AttributeMap, Column, Fixed};
+use stratum_format::{Additions, AttributeMap, Column, Fixed};
 pub use stratum_model::{PUSHED_KEYS, PUSHED_LINE};
 
 use crate::entry::{Category, EXTRACTED, Entry, label_name};
 
 /// Is among those if the stream has the label `host.name`, which a node may also add by itself.
 pub const PUSHED_HOST: &str = "@host.name";
+
+/// Loaders and the supplied Collector give each log one.
+const UID: &str = "log.record.uid";
+const OWN_PREFIX: &str = "stratum.";
 
 /// A resource's key that is longer gives no label, since summaries do not have it.
 pub const STREAM_KEY_BYTES_MAX: usize = 255;
@@ -106,7 +113,7 @@ impl<'a> Cells<'a> {
         }
     }
 
-    /// It has only the labels with these `names`, if any are given.
+    /// It has only the labels with these `names`, if any are given. `_types` comes only with all the attributes.
     pub fn entry(&self, names: Option<&BTreeSet<String>>) -> Entry<'a> {
         let fixed = |column| Some(self.fixed.iter().find(|it| it.0 == column)?.1);
         let attribute = |key| Some(self.attributes.iter().find(|it| it.0 == key)?.1);
@@ -125,6 +132,7 @@ impl<'a> Cells<'a> {
             }),
             names,
         );
+        let stream = stream.map(|(name, (_, value))| (name, value));
         let service = fixed(Fixed::Service).filter(|it| !it.is_empty());
         for (name, value) in stream.chain(service.map(|it| (SERVICE_NAME.into(), it))) {
             (entry.labels).insert(name, (Category::Stream, value.into()));
@@ -133,25 +141,47 @@ impl<'a> Cells<'a> {
         let attributes = (self.attributes.iter().copied()).filter(|it| {
             ![PUSHED_LINE, PUSHED_KEYS].contains(&it.0) && was_sent(&listed_key(it.0))
         });
+        let types = fixed(Fixed::Types).unwrap_or_default();
+        let added = self.added_keys(types);
+        let attributes = named(attributes, names).map(|(name, (key, value))| {
+            let is_own = pushed.is_none() && (key == UID || key.starts_with(OWN_PREFIX));
+            (name, value, is_own || added.contains(key))
+        });
         let columns = METADATA_COLUMNS.into_iter().filter(|_| pushed.is_none());
-        let columns = columns.filter_map(|it| Some((it.name().into(), fixed(it)?)));
-        for (mut name, value) in named(attributes, names).chain(columns) {
+        let columns = columns
+            .filter_map(|it| Some((it.name().into(), fixed(it)?, Additions::have_id(types, it))));
+        for (mut name, value, is_derived) in attributes.chain(columns) {
             if (entry.labels.get(&name)).is_some_and(|it| it.0 == Category::Stream) {
                 name += EXTRACTED;
             }
-            (entry.labels.entry(name)).or_insert((Category::Metadata, value.into()));
+            let category = match is_derived {
+                true => Category::Derived,
+                false => Category::Metadata,
+            };
+            (entry.labels.entry(name)).or_insert((category, value.into()));
         }
         let level = fixed(Fixed::Level).map_or(UNKNOWN_LEVEL.into(), |it| it.to_lowercase().into());
         (entry.labels).insert(DETECTED_LEVEL.into(), (Category::Metadata, level));
         entry
     }
+
+    /// Those of the attributes that the node has parsed out of the body.
+    fn added_keys(&self, types: &str) -> BTreeSet<&'a str> {
+        if !Additions::are_among_attributes(types).any(|it| it) {
+            return BTreeSet::new();
+        }
+        let keys = self.attributes.iter().map(|it| it.0).sorted_unstable();
+        (keys.zip(Additions::are_among_attributes(types)))
+            .filter_map(|(key, is_added)| is_added.then_some(key))
+            .collect()
+    }
 }
 
-/// Each name once, with the value of the key that wins it.
+/// Each name once, with the pair whose key wins it.
 fn named<'a>(
     pairs: impl Iterator<Item = (&'a str, &'a str)>,
     names: Option<&BTreeSet<String>>,
-) -> impl Iterator<Item = (Cow<'a, str>, &'a str)> {
+) -> impl Iterator<Item = (Cow<'a, str>, (&'a str, &'a str))> {
     let ranked = pairs.filter_map(|(key, value)| {
         let name = label_name(key);
         let is_label = !name.is_empty()
@@ -166,5 +196,5 @@ fn named<'a>(
         Some((name, rank, value))
     });
     let winners = ranked.sorted().dedup_by(|one, other| one.0 == other.0);
-    winners.map(|(name, _, value)| (name, value))
+    winners.map(|(name, (.., key), value)| (name, (key, value)))
 }

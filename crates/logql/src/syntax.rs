@@ -12,6 +12,13 @@ pub struct Matcher {
     pub is_negated: bool,
 }
 
+impl Matcher {
+    /// Whether it is `=~".*"`, for which Loki reads no label.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.is_regex && !self.is_negated && self.value == "(?s).*"
+    }
+}
+
 /// `|= "a" or "b"`, or the same with `!=`, `|~` or `!~`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LineFilter {

@@ -7,7 +7,7 @@ use crate::{
     syntax::{Grouping, Matcher, Stage},
 };
 
-/// Nodes share scans, so a change to what a task gives needs a change to its encoding that the last release refuses.
+/// Nodes share scans, so whoever changes what a task gives must raise `scan::STATES_VERSION`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Task {
@@ -15,6 +15,19 @@ pub struct Task {
     pub selector: Vec<Matcher>,
     pub stages: Vec<Stage>,
     pub wanted: Wanted,
+    pub needs: Needs,
+}
+
+/// What the query around a pipeline reads of its labels. All tasks of one pipeline have the same, so that they read a
+/// line alike.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Needs {
+    /// The labels of its series, if a `by` fixes them. Loki's parsers then stop once they have these and those that
+    /// stages read, so a fault in the rest of a line is no error.
+    pub by: Option<Vec<String>>,
+    /// Those that outer functions and operators name. A series has them even if they are
+    /// [derived](crate::Category::Derived).
+    pub named: Vec<String>,
 }
 
 /// The text that is given for a log that passes.

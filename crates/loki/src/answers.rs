@@ -59,7 +59,7 @@ fn failure(error: Error) -> Failure {
 impl Asked {
     pub async fn query_range(self) -> Outcome {
         let span = self.span(HOUR).await?;
-        match self.parsed().map_err(failure)? {
+        match self.parsed().await? {
             Query::Logs(logs) => self.lines(logs, span).await,
             Query::Metric(metric) => {
                 let instants = self.parameters.instants(span).map_err(failure)?;
@@ -69,7 +69,7 @@ impl Asked {
     }
 
     pub async fn query(self) -> Outcome {
-        let Query::Metric(metric) = self.parsed().map_err(failure)? else {
+        let Query::Metric(metric) = self.parsed().await? else {
             return Err(Failure::invalid(
                 "log queries are not supported as an instant query type: use query_range",
             ));
@@ -87,7 +87,7 @@ impl Asked {
     }
 
     pub async fn labels(self) -> Outcome {
-        let selectors = self.selectors(&["query"]).map_err(failure)?;
+        let selectors = self.selectors(&["query"], false).await?;
         let span = self.span(6 * HOUR).await?;
         let reply = |replier: Replier, streams: Totals| {
             replier.data(BTreeSet::from_iter(
@@ -98,7 +98,7 @@ impl Asked {
     }
 
     pub async fn label_values(self, name: String) -> Outcome {
-        let mut selectors = self.selectors(&["query"]).map_err(failure)?;
+        let mut selectors = self.selectors(&["query"], false).await?;
         (selectors.iter_mut()).for_each(|it| it.selector.push(has_label(&name)));
         let span = self.span(6 * HOUR).await?;
         let reply = |replier: Replier, series: Totals| {
@@ -112,7 +112,7 @@ impl Asked {
     }
 
     pub async fn series(self) -> Outcome {
-        let selectors = self.selectors(&["match[]", "match"]).map_err(failure)?;
+        let selectors = self.selectors(&["match[]", "match"], true).await?;
         let span = self.span(HOUR).await?;
         let reply = |replier: Replier, streams: Totals| {
             replier.data(BTreeSet::from_iter(streams.iter().map(|it| &it.0)))
@@ -121,7 +121,7 @@ impl Asked {
     }
 
     pub async fn index_stats(self) -> Outcome {
-        let (selector, span) = (self.selector().map_err(failure)?, self.span(HOUR).await?);
+        let (selector, span) = (self.selector().await?, self.span(HOUR).await?);
         let times = TimeRange {
             min: span.start,
             max: span.end,
@@ -161,7 +161,7 @@ impl Asked {
         {
             return Err(failure(unsupported("`aggregateBy` other than `series`")));
         }
-        let (mut logs, span) = (self.selector().map_err(failure)?, self.span(HOUR).await?);
+        let (mut logs, span) = (self.selector().await?, self.span(HOUR).await?);
         let targets = self.parameters.get("targetLabels");
         let names: Vec<_> = match targets {
             Some(names) => names.split(',').map(str::to_owned).collect(),
@@ -196,27 +196,44 @@ impl Asked {
             .await
     }
 
-    fn parsed(&self) -> Result<Query, Error> {
-        parse(self.parameters.query()?, &self.regexes)
+    /// Reading a query compiles its regular expressions, which may take a third of a second.
+    async fn read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Parameters, &RegexBudget) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let (parameters, regexes) = (self.parameters.clone(), self.regexes.clone());
+        let outcome = on_own_thread(move || read(&parameters, &regexes)).await?;
+        outcome.map_err(failure)
     }
 
-    fn selector(&self) -> Result<Logs, Error> {
-        parse_selector(self.parameters.query()?, &self.regexes)
+    async fn parsed(&self) -> Result<Query, Failure> {
+        self.read(|it, regexes| parse(it.query()?, regexes)).await
+    }
+
+    async fn selector(&self) -> Result<Logs, Failure> {
+        (self.read(|it, regexes| parse_selector(it.query()?, false, regexes))).await
     }
 
     /// Without any, every stream is selected.
-    fn selectors(&self, names: &[&'static str]) -> Result<Vec<Logs>, Error> {
-        let texts = Vec::from_iter(names.iter().flat_map(|it| self.parameters.all(it)));
-        if texts.len() > SELECTORS_MAX {
-            return Err(Error::invalid("there are over 32 selectors"));
-        }
-        if texts.is_empty() || texts == ["{}"] {
-            return Ok(vec![Logs::default()]);
-        }
-        texts
-            .iter()
-            .map(|it| parse_selector(it, &self.regexes))
-            .collect()
+    async fn selectors(
+        &self,
+        names: &'static [&'static str],
+        may_select_all: bool,
+    ) -> Result<Vec<Logs>, Failure> {
+        self.read(move |parameters, regexes| {
+            let texts = Vec::from_iter(names.iter().flat_map(|it| parameters.all(it)));
+            if texts.len() > SELECTORS_MAX {
+                return Err(Error::invalid("there are over 32 selectors"));
+            }
+            if texts.is_empty() || texts == ["{}"] {
+                return Ok(vec![Logs::default()]);
+            }
+            let selectors = texts.iter();
+            selectors
+                .map(|it| parse_selector(it, may_select_all, regexes))
+                .collect()
+        })
+        .await
     }
 
     async fn now(&self) -> Result<Nanos, Failure> {
@@ -265,6 +282,7 @@ impl Asked {
         );
         let replier = Replier {
             budget: replies.clone(),
+            may_lack_json: false,
             muted: self.queries.muted(),
             answer: Answer {
                 value: (),
@@ -292,7 +310,8 @@ impl Asked {
         };
         let (logs, regexes, categorizes) = (&logs, &*self.regexes, self.categorizes_labels);
         let scans = move |scanner| async move { Rows::scan(&scanner, logs, page, regexes).await };
-        let reply = move |replier: Replier, rows: Rows| {
+        let reply = move |mut replier: Replier, rows: Rows| {
+            replier.may_lack_json = rows.may_lack_json;
             replier.streams(rows.lines().map_err(failure)?, categorizes)
         };
         self.answer(scans, reply).await
@@ -310,7 +329,8 @@ impl Asked {
             try_join_all(scans).await
         };
         let (metric, regexes) = (metric.clone(), self.regexes.clone());
-        let reply = move |replier: Replier, counted: Vec<Counted>| {
+        let reply = move |mut replier: Replier, counted: Vec<Counted>| {
+            replier.may_lack_json = counted.iter().any(|it| it.may_lack_json);
             let mut evaluator = Evaluator {
                 instants,
                 counted: counted.into_iter(),
@@ -323,7 +343,12 @@ impl Asked {
             }
             match evaluator.value(&metric).map_err(failure)? {
                 Value::Scalar(value) => replier.scalar(value, instants.first),
-                Value::Vector(vector) => replier.vector(&vector, instants.first),
+                Value::Vector(mut vector) => {
+                    if !metric.has_sort() {
+                        vector.sort_by(|a, b| a.0.cmp(&b.0));
+                    }
+                    replier.vector(&vector, instants.first)
+                }
             }
         };
         self.answer(scans, reply).await

@@ -1,6 +1,7 @@
 //! Loki's query API, for Grafana and the other tools that speak LogQL.
 //!
-//! 1. `parser` reads a query, and refuses by name what is not supported.
+//! 1. `parser` reads a query, and refuses by name what is not supported. `narrowing` tells each range
+//!    which labels are needed of it.
 //! 2. `reading` compiles a selector and its stages to a predicate, as far as `predicates` can say the same. The
 //!    other stages are a task of `stratum-logql`, which scans run as a scalar.
 //! 3. `lines` asks for the first rows by time, and `samples` for counts and sums between the edges of windows.
@@ -13,6 +14,7 @@ mod about;
 mod answers;
 mod lines;
 mod metrics;
+mod narrowing;
 mod parameters;
 mod parser;
 mod predicates;

@@ -14,6 +14,9 @@ use crate::{
     reading::{Reading, Work, checkpoint},
 };
 
+/// The order in which logs were sent.
+pub const AS_SENT: [Fixed; 3] = [Fixed::Time, Fixed::Arrival, Fixed::Place];
+
 /// Which lines are wanted.
 #[derive(Clone, Copy)]
 pub struct Page {
@@ -34,6 +37,8 @@ pub struct Line {
 pub struct Rows {
     table: Table,
     work: Work,
+    /// As in [`Reading`].
+    pub may_lack_json: bool,
 }
 
 impl Rows {
@@ -55,16 +60,21 @@ impl Rows {
         };
         let predicate = Predicate::all([reading.predicate, passes]);
         let output = Output::Rows(
-            [Fixed::Time.into()]
+            AS_SENT
+                .map(Into::into)
                 .into_iter()
                 .chain(work.scalars())
                 .collect(),
         );
         let request = ScanRequest::new(Signal::Logs, page.times, predicate, output)
-            .ordered_by([SortKey::new(0, page.is_backward)])
+            .ordered_by((0..AS_SENT.len()).map(|it| SortKey::new(it, page.is_backward)))
             .limited_to(page.limit);
         let table = scanner.answer(request).await?;
-        Ok(Self { table, work })
+        Ok(Self {
+            table,
+            work,
+            may_lack_json: reading.may_lack_json,
+        })
     }
 
     /// In the order of the page.
@@ -77,10 +87,13 @@ impl Rows {
         ) = (&self.work, Vec::new());
         for batch in self.table.batches {
             let times = batch.column(0).as_primitive::<TimestampNanosecondType>();
-            let arrays = &batch.columns()[1..];
+            let arrays = &batch.columns()[AS_SENT.len()..];
             program.for_each_entry(columns, arrays, times.len(), &checkpoint, |row, entry| {
-                let labels = |category: Category| {
-                    let labels = entry.labels.iter().filter(|it| it.1.0 == category);
+                let labels = |categories: &[Category]| {
+                    let labels = entry
+                        .labels
+                        .iter()
+                        .filter(|it| categories.contains(&it.1.0));
                     labels
                         .map(|(name, it)| (name.to_string(), it.1.to_string()))
                         .collect()
@@ -88,9 +101,9 @@ impl Rows {
                 lines.push(Line {
                     time: times.value(row),
                     text: entry.line.to_string(),
-                    stream: labels(Category::Stream),
-                    metadata: labels(Category::Metadata),
-                    parsed: labels(Category::Parsed),
+                    stream: labels(&[Category::Stream]),
+                    metadata: labels(&[Category::Metadata, Category::Derived]),
+                    parsed: labels(&[Category::Parsed]),
                 });
             })?;
         }

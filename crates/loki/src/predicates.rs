@@ -75,11 +75,11 @@ pub fn attribute(key: &str) -> Scalar {
     Scalar::attribute(AttributeMap::Attributes, key)
 }
 
-fn is_null(value: Scalar) -> Predicate {
+pub fn is_null(value: Scalar) -> Predicate {
     not_true(Predicate::Exists(value))
 }
 
-fn not_true(predicate: Predicate) -> Predicate {
+pub fn not_true(predicate: Predicate) -> Predicate {
     Predicate::NotTrue(predicate.into())
 }
 

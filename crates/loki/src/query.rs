@@ -1,6 +1,6 @@
 //! A query, as it was written.
 
-use stratum_logql::{Comparison, Grouping, Matcher, Stage, re2::Regex};
+use stratum_logql::{Comparison, Grouping, Matcher, Needs, Stage, Task, Wanted, re2::Regex};
 use stratum_model::Nanos;
 
 #[derive(Clone, Debug)]
@@ -14,6 +14,18 @@ pub enum Query {
 pub struct Logs {
     pub selector: Vec<Matcher>,
     pub stages: Vec<Stage>,
+    pub needs: Needs,
+}
+
+impl Logs {
+    pub fn task(&self, wanted: Wanted) -> Task {
+        Task {
+            selector: self.selector.clone(),
+            stages: self.stages.clone(),
+            wanted,
+            needs: self.needs.clone(),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -133,6 +145,16 @@ impl Metric {
         }
     }
 
+    /// Whether it has a `sort` anywhere. If not, its series are listed in the order of their labels.
+    pub fn has_sort(&self) -> bool {
+        match self {
+            Self::Scalar(_) | Self::Constant(_) | Self::Range(_) => false,
+            Self::Aggregate(it, _, inner) => matches!(it, Aggregation::Sort(_)) || inner.has_sort(),
+            Self::Binary(it) => it.left.has_sort() || it.right.has_sort(),
+            Self::LabelReplace(it) => it.inner.has_sort(),
+        }
+    }
+
     /// From left to right.
     pub fn ranges(&self) -> Vec<&Range> {
         match self {
@@ -142,23 +164,6 @@ impl Metric {
             Self::Binary(it) => [it.left.ranges(), it.right.ranges()].concat(),
             Self::LabelReplace(it) => it.inner.ranges(),
         }
-    }
-}
-
-impl Range {
-    /// Has it tell series apart only by the labels that a sum of them, or a test for any, would keep.
-    ///
-    /// If that is none, Loki skips a parser whose labels no stage reads. So a broken line is then no error.
-    pub fn keep_only(&mut self, grouping: &Grouping) {
-        self.grouping = grouping.clone();
-        if *grouping != Grouping::NO_LABEL {
-            return;
-        }
-        let stages = &mut self.logs.stages;
-        let reads_labels = |it: &Stage| !is_parser(it) && !matches!(it, Stage::Line(_));
-        let unread = stages.iter().rposition(reads_labels).map_or(0, |it| it + 1);
-        let is_idle = |stage: &mut Stage| matches!(stage, Stage::Json(listed) | Stage::Logfmt { listed, .. } if listed.is_empty());
-        stages.extract_if(unread.., is_idle).for_each(drop);
     }
 }
 

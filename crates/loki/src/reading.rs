@@ -4,11 +4,14 @@
 //! A name with `_` may stand for many keys: `k8s_pod_name` for `k8s.pod.name`, or for `k8s.pod-name`. Nothing lists
 //! the keys that are stored. So one count first asks whether any selected row lacks the usual spellings. If none does,
 //! the label is those columns, which summaries and indexes know. Otherwise the stages find it in the whole map.
+//!
+//! For a parser, one more count asks whether any selected row came by another route than Loki's. Only such a row can
+//! have derived labels, which take the whole map to tell, or have been a line of JSON that is no longer stored.
 
 use std::collections::BTreeSet;
 
 use arrow::{array::AsArray, datatypes::Int64Type};
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
 use stratum_logql::{
     ERROR, ERROR_DETAILS, Filter, Program, Result, Stage, Task, Wanted,
@@ -17,12 +20,13 @@ use stratum_logql::{
 };
 use stratum_model::{Signal, TimeRange};
 use stratum_plan::{
-    AttributeMap, Column, Fixed, Measure, Output, Predicate, RegexBudget, Scalar, ScanRequest,
+    AttributeMap, Column, Fixed, Measure, Output, Pattern, Predicate, RegexBudget, Scalar,
+    ScanRequest,
 };
 use stratum_query::{QueryError, Scanner};
 
 use crate::{
-    predicates::{self, Source, accepts, attribute, columns_of},
+    predicates::{self, Source, accepts, attribute, columns_of, is_null, not_true},
     query::{Logs, is_parser},
 };
 
@@ -38,6 +42,10 @@ pub struct Reading<'a> {
     spelled: BTreeSet<String>,
     /// Those that it has there in any spelling.
     of_every_stream: BTreeSet<String>,
+    /// Whether a parser may meet a derived label.
+    parses_unpushed: bool,
+    /// Whether `json` meets a body that may be only the message of a line of JSON.
+    pub may_lack_json: bool,
     regexes: &'a RegexBudget,
 }
 
@@ -58,23 +66,27 @@ impl<'a> Reading<'a> {
     ) -> Result<Self, QueryError> {
         let counts = counts_of_other_spellings(logs, wanted, times, regexes)?;
         let is_spelled = async |(name, request)| {
-            let counts = scanner.answer(request).await?.batches;
-            let mut counts =
-                (counts.iter()).flat_map(|it| it.column(0).as_primitive::<Int64Type>());
-            Ok::<_, QueryError>(counts.all(|it| it == Some(0)).then_some(name))
+            Ok::<_, QueryError>(counts_none(scanner, request).await?.then_some(name))
         };
-        let spelled = try_join_all(counts.into_iter().map(is_spelled)).await?;
-        Ok(Self::new(
-            logs,
-            spelled.into_iter().flatten().collect(),
-            regexes,
-        )?)
+        let spelled = try_join_all(counts.into_iter().map(is_spelled));
+        let (spelled, (parses_unpushed, may_lack_json)) =
+            try_join(spelled, find_unpushed(scanner, logs, times, regexes)).await?;
+        Ok(Self {
+            parses_unpushed,
+            may_lack_json,
+            ..Self::new(logs, spelled.into_iter().flatten().collect(), regexes)?
+        })
     }
 
     pub fn new(logs: &Logs, spelled: BTreeSet<String>, regexes: &'a RegexBudget) -> Result<Self> {
         let mut reading = Self {
             predicate: Predicate::TRUE,
-            rest: Logs::default(),
+            rest: Logs {
+                needs: logs.needs.clone(),
+                ..Logs::default()
+            },
+            parses_unpushed: false,
+            may_lack_json: false,
             of_every_stream: spelled.clone(),
             spelled,
             regexes,
@@ -127,8 +139,7 @@ impl<'a> Reading<'a> {
     pub fn work(&self, wanted: Wanted) -> Result<Work> {
         let mut task = Task {
             selector: Vec::new(),
-            stages: self.rest.stages.clone(),
-            wanted,
+            ..self.rest.task(wanted)
         };
         let beyond_selector = Program::new(&task, self.regexes)?.names;
         task.selector.clone_from(&self.rest.selector);
@@ -139,9 +150,12 @@ impl<'a> Reading<'a> {
             let resource = whole(AttributeMap::Resource);
             [resource, attribute(PUSHED_KEYS)]
         };
+        let tells_derived = self.parses_unpushed || program.names.is_none();
         let of_any_metadata = || {
             let fixed = stored::METADATA_COLUMNS.map(Scalar::from);
-            fixed.into_iter().chain([whole(AttributeMap::Attributes)])
+            (fixed.into_iter())
+                .chain([whole(AttributeMap::Attributes)])
+                .chain(tells_derived.then_some(Fixed::Types.into()))
         };
         let mut columns = Vec::new();
         for name in program.names.iter().flatten().filter(|it| !is_error(it)) {
@@ -151,7 +165,7 @@ impl<'a> Reading<'a> {
             }
             let may_be_metadata = beyond_selector.iter().any(|it| it.contains(name))
                 && !self.of_every_stream.contains(name);
-            match has_one_spelling(name) {
+            match has_one_spelling(name) && !tells_derived {
                 _ if !may_be_metadata => {}
                 true => columns.extend(columns_of(&Source::of_metadata(name))),
                 false => columns.extend(of_any_metadata()),
@@ -249,8 +263,7 @@ pub fn counts_of_other_spellings(
 ) -> Result<Vec<(String, ScanRequest)>> {
     let task = Task {
         selector: Vec::new(),
-        stages: logs.stages.clone(),
-        wanted,
+        ..logs.task(wanted)
     };
     let later = match logs.stages.iter().any(is_parser) {
         true => None,
@@ -258,25 +271,70 @@ pub fn counts_of_other_spellings(
     };
     let names = logs.selector.iter().map(|it| it.name.clone());
     let names = names.chain(later.into_iter().flatten()).unique();
-    let selector = Logs {
-        selector: logs.selector.clone(),
-        stages: Vec::new(),
-    };
-    let selected = Reading::new(&selector, BTreeSet::new(), regexes)?.predicate;
+    let selected = selected_by(logs, regexes)?;
     let count = |name: String| {
         let lacks = predicates::lacks(&Source::of_stream(&name));
-        let output = Output::Groups {
-            keys: Vec::new(),
-            measures: vec![Measure::CountRows],
-        };
-        let predicate = Predicate::all([selected.clone(), lacks]);
         (
             name,
-            ScanRequest::new(Signal::Logs, times, predicate, output),
+            count_of(Predicate::all([selected.clone(), lacks]), times),
         )
     };
     let names = names.filter(|it| !has_one_spelling(it)).take(COUNTS_MAX);
     Ok(names.map(count).collect())
+}
+
+/// The values of [`Reading::parses_unpushed`] and [`Reading::may_lack_json`].
+async fn find_unpushed(
+    scanner: &Scanner,
+    logs: &Logs,
+    times: TimeRange,
+    regexes: &RegexBudget,
+) -> Result<(bool, bool), QueryError> {
+    if !logs.stages.iter().any(is_parser) {
+        return Ok((false, false));
+    }
+    let unpushed = Predicate::all([selected_by(logs, regexes)?, is_null(attribute(PUSHED_KEYS))]);
+    if counts_none(scanner, count_of(unpushed.clone(), times)).await? {
+        return Ok((false, false));
+    }
+    let mut of_stored_line =
+        (logs.stages.iter()).take_while(|it| !matches!(it, Stage::LineFormat(_)));
+    if !of_stored_line.any(|it| matches!(it, Stage::Json(_))) {
+        return Ok((true, false));
+    }
+    let is_object = Predicate::Matches(Fixed::Body.into(), Pattern::Like("{%".into()));
+    let predicate = Predicate::all([unpushed, not_true(is_object)]);
+    let first = ScanRequest::new(
+        Signal::Logs,
+        times,
+        predicate,
+        Output::Rows(vec![Fixed::Time.into()]),
+    );
+    let found = scanner.answer(first.limited_to(1)).await?.batches;
+    Ok((true, found.iter().any(|it| it.num_rows() > 0)))
+}
+
+/// Every row that the selector passes, and perhaps others.
+fn selected_by(logs: &Logs, regexes: &RegexBudget) -> Result<Predicate> {
+    let selector = Logs {
+        selector: logs.selector.clone(),
+        ..Logs::default()
+    };
+    Ok(Reading::new(&selector, BTreeSet::new(), regexes)?.predicate)
+}
+
+fn count_of(predicate: Predicate, times: TimeRange) -> ScanRequest {
+    let output = Output::Groups {
+        keys: Vec::new(),
+        measures: vec![Measure::CountRows],
+    };
+    ScanRequest::new(Signal::Logs, times, predicate, output)
+}
+
+async fn counts_none(scanner: &Scanner, count: ScanRequest) -> Result<bool, QueryError> {
+    let counts = scanner.answer(count).await?.batches;
+    let mut counts = (counts.iter()).flat_map(|it| it.column(0).as_primitive::<Int64Type>());
+    Ok(counts.all(|it| it == Some(0)))
 }
 
 /// Only stages set these.

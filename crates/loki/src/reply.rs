@@ -18,13 +18,16 @@ use crate::{lines::Line, metrics::Vector, query::Instants};
 pub const CATEGORIZE_LABELS: &str = "categorize-labels";
 const MAY_LACK: &str =
     "the newest logs may be missing: the node could not confirm that its snapshot is the newest";
+const MAY_LACK_JSON: &str = "`json` met logs that were not pushed to Loki's route and whose bodies are not JSON. \
+    If they were sent as lines of JSON, only their messages are lines now, and Loki's answer would differ. \
+    Leave out `| json`: their fields are labels already, and their level is `detected_level`";
 
 #[derive(Serialize, JsonSchema)]
 #[schemars(inline)]
 pub struct Envelope<T> {
     /// Always `success`.
     status: &'static str,
-    /// Only if the answer is stale, or a mute may have thinned it.
+    /// Only if the answer is stale, a mute may have thinned it, or `json` met lines that are no longer whole.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     warnings: Vec<String>,
     data: T,
@@ -68,6 +71,7 @@ pub struct Replier {
     pub budget: ReplyBudget,
     pub answer: Answer<()>,
     pub muted: Vec<Muted>,
+    pub may_lack_json: bool,
 }
 
 impl Replier {
@@ -89,9 +93,10 @@ impl Replier {
         let muted = self.muted.iter().map(|Muted { service, from, until, .. }| {
             format!("{service} was muted from {from} until {until}, so some of its logs may be missing")
         });
+        let lacks_json = self.may_lack_json.then(|| MAY_LACK_JSON.to_owned());
         self.bare(&Envelope {
             status: "success",
-            warnings: stale.into_iter().chain(muted).collect(),
+            warnings: stale.into_iter().chain(muted).chain(lacks_json).collect(),
             data,
         })
     }

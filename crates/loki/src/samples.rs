@@ -21,6 +21,7 @@ use stratum_plan::{Fixed, Measure, Output, Predicate, RegexBudget, Scalar, ScanR
 use stratum_query::{QueryError, Scanner, Table};
 
 use crate::{
+    lines::AS_SENT,
     query::{Instants, Logs},
     reading::{Reading, Work, checkpoint},
 };
@@ -43,7 +44,7 @@ pub enum Detail {
     Sum(Wanted),
     /// How many have each unwrapped value.
     Values,
-    /// The same for each exact time.
+    /// The same for each place in the order of sending.
     ValuesAndTimes,
 }
 
@@ -55,6 +56,8 @@ pub struct Sample {
     pub count: i64,
     /// The sum or the one value that the [`Detail`] asks for.
     pub value: f64,
+    /// Among those of one time, if the detail asks for that.
+    place: [i64; 2],
 }
 
 /// How the rows of an answer become samples. Its columns are times, the series, the count and perhaps a value.
@@ -63,6 +66,8 @@ enum Form {
     /// With so many time buckets, whose latest start is so much before a time of the piece.
     Pieces(usize, Nanos),
     OnEdges,
+    /// Its times are the columns of [`AS_SENT`].
+    AsSent,
 }
 
 /// The requests for one range.
@@ -83,6 +88,8 @@ struct Decoder {
 pub struct Counted {
     tables: Vec<Table>,
     decoder: Decoder,
+    /// As in [`Reading`].
+    pub may_lack_json: bool,
 }
 
 impl Windows {
@@ -184,11 +191,14 @@ impl Plan {
             );
             let on_edges = request(TimeRange { min, max }, vec![Fixed::Time.into()], is_on_edge);
             vec![(pieces, form), (on_edges, Form::OnEdges)]
+        } else if *detail == Detail::ValuesAndTimes {
+            let order = AS_SENT.map(Scalar::from).into();
+            vec![(
+                request(windows.times(), order, Predicate::TRUE),
+                Form::AsSent,
+            )]
         } else {
-            let time_keys = match detail {
-                Detail::ValuesAndTimes => vec![Fixed::Time.into()],
-                _ => windows.buckets(1),
-            };
+            let time_keys = windows.buckets(1);
             let form = Form::Pieces(time_keys.len(), 0);
             vec![(request(windows.times(), time_keys, Predicate::TRUE), form)]
         };
@@ -216,7 +226,11 @@ impl Counted {
         let reading = Reading::find(scanner, (logs, series.clone()), times, regexes).await?;
         let Plan { requests, decoder } = Plan::new(&reading, series, &detail, windows)?;
         let tables = try_join_all(requests.into_iter().map(|it| scanner.answer(it))).await?;
-        Ok(Self { tables, decoder })
+        Ok(Self {
+            tables,
+            decoder,
+            may_lack_json: reading.may_lack_json,
+        })
     }
 
     /// Each series that has logs, with its samples in order of time.
@@ -249,8 +263,9 @@ impl Decoder {
         let rows = columns[0].len();
         let (times, rest) = columns.split_at(match form {
             Form::Pieces(count, _) => count,
-            Form::OnEdges => 1,
+            Form::OnEdges | Form::AsSent => 1,
         });
+        let (places, rest) = rest.split_at(if matches!(form, Form::AsSent) { 2 } else { 0 });
         let (series, rest) = match &self.work {
             Some(work) => {
                 let (labels, rest) = rest.split_at(work.columns.len());
@@ -272,9 +287,21 @@ impl Decoder {
             let (time, count) = (starts.max().unwrap_or(self.last_end), counts.value(row));
             let value = values.map_or(0.0, |it| it.as_primitive::<Float64Type>().value(row));
             let samples = all.entry(labels.to_owned()).or_default();
-            let mut add = |time, count| samples.push(Sample { time, count, value });
+            let place = [0, 1].map(|number| match places.get(number) {
+                Some(it) if it.is_valid(row) => it.as_primitive::<Int64Type>().value(row),
+                _ => i64::MAX,
+            });
+            let mut add = |time, count| {
+                samples.push(Sample {
+                    time,
+                    count,
+                    value,
+                    place,
+                })
+            };
             match form {
                 Form::Pieces(_, lag) => add(time + lag, count),
+                Form::AsSent => add(time, count),
                 Form::OnEdges => {
                     add(time, count);
                     if time < self.last_end {
@@ -287,7 +314,11 @@ impl Decoder {
     }
 
     fn merged(&self, mut samples: Vec<Sample>) -> Vec<Sample> {
-        samples.sort_by(|a, b| a.time.cmp(&b.time).then(a.value.total_cmp(&b.value)));
+        samples.sort_by(|a, b| {
+            (a.time, a.place)
+                .cmp(&(b.time, b.place))
+                .then(a.value.total_cmp(&b.value))
+        });
         // Several groups of columns can be one series, and logs on an edge are taken away. Those have no values.
         if self.work.is_some() || self.forms.len() > 1 {
             samples.dedup_by(|later, kept| {

@@ -23,11 +23,7 @@ fn run(stages: &str, line: &str) -> Result<String> {
     let Query::Logs(logs) = parse(&format!(r#"{{app="shop"}} {stages}"#), &regexes)? else {
         panic!("it is a log query")
     };
-    let task = Task {
-        selector: logs.selector,
-        stages: logs.stages,
-        wanted: Wanted::Series(Grouping::EVERY_LABEL),
-    };
+    let task = logs.task(Wanted::Series(Grouping::EVERY_LABEL));
     let program = Program::new(&Task::decode(&task.encode())?, &regexes)?;
     let columns = [
         Column::attribute(AttributeMap::Resource, "app"),
@@ -122,21 +118,143 @@ fn regular_expressions_mean_what_they_do_in_re2() {
     }
 }
 
+/// The labels that `run` shows, without the wording of an error.
+fn labels(stages: &str, line: &str) -> String {
+    let shown = run(stages, line).unwrap();
+    let shown = shown.strip_prefix(line).unwrap_or(&shown).trim_start();
+    shown.replace(" __error_details__=the line is not a JSON object", "")
+}
+
 #[test]
-fn json_that_breaks_keeps_the_fields_before() {
-    let error = "__error__=JSONParserErr __error_details__=the line is not a JSON object";
-    let line = r#"{"a":1,"b":"cut"#;
-    assert_eq!(run("| json", line).unwrap(), format!("{line} {error} a=1"));
-    assert_eq!(run("| json a, b", line).unwrap(), format!("{line} a=1 b="));
-    assert_eq!(run("| json a", "a=1").unwrap(), format!("a=1 {error}"));
-    let deep = r#"{"a":"#.repeat(10_000) + "1" + &"}".repeat(10_000);
+fn json_forgives_what_loki_does() {
+    for (line, expected) in [
+        (r#"{"a":"\x22","z":1}"#, "a= z=1"),
+        ("{\"a\":\"\x1b[1m\t\",\"z\":1}", "a=\x1b[1m\t z=1"),
+        (r#"{"a":009,"b":-,"c":1.e,"z":1}"#, "a=009 b=- c=1.e z=1"),
+        (r#"{"a":[1,NaN,"]",{],"z":1,} (cached)"#, "z=1"),
+        (r#"{"a":"\ud83d\ude42\ud83d!\/","\u007a":1}"#, "a=🙂 !/ z=1"),
+        (
+            r#" { "a" : { "1" : true , "" : { "b.c" : 2 } } , "d" : { } , "z" : null }"#,
+            "a_1=true a_b_c=2",
+        ),
+        (r#"{"a":1,"b":"cut"#, "__error__=JSONParserErr a=1"),
+        (r#"{"a":1,"b":{"c":2"#, "__error__=JSONParserErr a=1"),
+        (r#"{"a":1,"b":NaN,"z":1}"#, "__error__=JSONParserErr a=1"),
+        (r#"{"a":1 "z":1}"#, "__error__=JSONParserErr a=1"),
+        (r#"{"\x":1}"#, "__error__=JSONParserErr"),
+    ] {
+        assert_eq!(labels("| json", line), expected, "{line}");
+        // No cut of it panics.
+        for (end, _) in line.char_indices() {
+            labels(r#"| json | json x="a[3]", y="a.b", z"#, &line[..end]);
+        }
+    }
+    for (line, expected) in [
+        (r#"{"x":NaN,"y":{"a":0},"a":1,"b":{"c":[0, "2""#, "a=1 c=2"),
+        (r#"{"x":"a","y":["a"],"b":3}"#, "a= c="),
+        (r#"{"b":{"c":[]},"a":"cut"#, "__error__=JSONParserErr a= c="),
+        ("a=1", "__error__=JSONParserErr"),
+    ] {
+        assert_eq!(labels(r#"| json a, c="b.c[1]""#, line), expected, "{line}");
+    }
+    let deep = r#"{"a":"#.repeat(100_000) + "1" + &"}".repeat(100_000);
+    assert_eq!(labels("| json", &deep), ["a"; 100_000].join("_") + "=1");
+    assert_eq!(labels(r#"| json b="a.a.b""#, &deep), "b=");
+}
+
+#[test]
+fn a_dot_matches_a_line_break_where_it_does_in_loki() {
+    let line = r#"{"a":"read\ntimeout\n"}"#;
+    let passes = |test: String| run(&format!("| json | {test}"), line).unwrap() != "dropped";
+    for (regex, matches) in [
+        (".*", true),
+        ("(.+)", true),
+        (".*?timeout.*", true),
+        ("(?i).*TIME.*|other", true),
+        ("(x|.*time.*)", true),
+        ("read.*", true),
+        (".*time(out|r).*", false),
+        (".*(timeout|refused).*", false),
+        (".*read.*timeout.*", false),
+        (".+timeout.+", false),
+        ("(?s).+timeout.+", true),
+        (".*refused.*", false),
+    ] {
+        assert_eq!(passes(format!("a=~`{regex}`")), matches, "{regex}");
+        assert_eq!(passes(format!("a!~`{regex}`")), !matches, "{regex}");
+    }
+    assert_eq!(labels("| json | drop a=~`.+timeout.+`", line), "");
+}
+
+#[test]
+fn a_comma_takes_all_that_follows_it() {
+    type Meaning = fn([bool; 4]) -> bool;
+    let cases: [(&str, Meaning); 5] = [
+        ("a=1, b=1 or c=1", |[a, b, c, _]| a && (b || c)),
+        ("a=1 b=1 or c=1 and d=1", |[a, b, c, d]| a && (b || c && d)),
+        ("a=1 or b=1, c=1 or d=1", |[a, b, c, d]| a || b && (c || d)),
+        ("a=1 and b=1 or c=1", |[a, b, c, _]| a && b || c),
+        ("(a=1, b=1) or c=1 (d=1)", |[a, b, c, d]| a && b || c && d),
+    ];
+    for ((filter, meaning), bits) in cases.into_iter().cartesian_product(0..16) {
+        let [a, b, c, d] = [0, 1, 2, 3].map(|it| bits >> it & 1);
+        let line = format!("a={a} b={b} c={c} d={d}");
+        let passes =
+            run(&format!("| logfmt | {filter}"), &line).unwrap() == format!("{line} {line}");
+        assert_eq!(
+            passes,
+            meaning([a, b, c, d].map(|it| it == 1)),
+            "{filter}: {line}"
+        );
+    }
+    let chain = |part: &str, count| run(&format!("| {}", vec![part; count].join(",")), "");
+    assert!(chain("a=1", 400).is_ok() && chain("a=1 or b=1", 20).is_ok());
     assert!(
-        run("| json", &deep)
+        chain("a=1 or b=1", 200)
             .unwrap_err()
             .to_string()
-            .contains("128 deep")
+            .contains("nest over 20")
     );
-    assert!(run(r#"| json b="a.a.b""#, &deep).unwrap().ends_with(" b="));
+}
+
+#[test]
+fn labels_of_stages() {
+    for (stages, line, expected) in [
+        ("| logfmt a_b, c", "a.b=1 c=1 c=2", "a_b=1 c=2"),
+        (
+            r#"| logfmt x="a_b", app"#,
+            "a-b=1 app=2 app=3",
+            "app_extracted=2 x=1",
+        ),
+        ("| logfmt | a > 1k and a < 1Mi", "a=1MB", "a=1MB"),
+        (
+            r#"| label_format app="x" | logfmt"#,
+            "app=y",
+            "app=x app_extracted=y",
+        ),
+        (
+            r#"| logfmt | (a="0" and b > 1) or a="1" | __error__="""#,
+            "a=1 b=x",
+            "dropped",
+        ),
+    ] {
+        assert_eq!(labels(stages, line), expected, "{stages}");
+    }
+    let long = "x".repeat(60_000) + " a=1;";
+    assert_eq!(labels("| regexp `a=(?P<a>.{1,200});`", &long), "a=1");
+}
+
+/// A search of the rest for `:]`, at each `[:`, would take hours.
+#[test]
+fn a_class_is_read_in_one_pass() {
+    for source in [
+        format!("[{}a]", "[:".repeat(1 << 20)),
+        "[[:a]".repeat(1 << 19),
+    ] {
+        let expected = source.replace("[:", r"\[:");
+        assert!(re2::translate(&source) == Ok(expected));
+    }
+    assert_eq!(re2::translate("[[:digit:][:]").unwrap(), r"[[:digit:]\[:]");
 }
 
 #[test]
@@ -301,6 +419,10 @@ fn a_count_by_label_is_left_to_rollups_or_summaries() {
         (
             r#"sum by (status) (count_over_time({app="a"} | json [1m]))"#,
             "rows",
+        ),
+        (
+            r#"sum(rate(({service_name="a"} | json a="b" | line_format "{{.a}}" [1m])))"#,
+            "rollups",
         ),
         (r#"count_over_time({app="a"} [1m])"#, "rows"),
     ] {

@@ -29,6 +29,28 @@ pub struct Additions<'a> {
     pub span_id: Option<SpanId>,
 }
 
+impl Additions<'_> {
+    /// For each of a row's attributes in the order of their keys, whether its `types` say that it was
+    /// added. It ends early if none was, and may go on beyond them.
+    pub fn are_among_attributes(types: &str) -> impl Iterator<Item = bool> {
+        let (signatures, mut depth) = (Mark::of(types).unwrap_or_default().signatures, 0);
+        signatures.bytes().filter_map(move |letter| {
+            depth += i32::from(b"[{".contains(&letter)) - i32::from(b"]}".contains(&letter));
+            (depth == 0).then_some(letter == ADDED)
+        })
+    }
+
+    /// Whether a row's `types` say that its value in this column of ids was added.
+    pub fn have_id(types: &str, column: crate::Fixed) -> bool {
+        let added = Mark::of(types).unwrap_or_default().added;
+        match column {
+            crate::Fixed::TraceId => added.contains(TRACE_ID_ADDED),
+            crate::Fixed::SpanId => added.contains(SPAN_ID_ADDED),
+            _ => false,
+        }
+    }
+}
+
 /// Parts the mark. It is in no signature.
 pub(super) const SEPARATOR: char = '^';
 pub(super) const ADDED: u8 = b'-';

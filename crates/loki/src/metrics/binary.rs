@@ -37,6 +37,13 @@ pub fn apply(binary: &Binary, left: Value, right: Value) -> Result<Value> {
     }))
 }
 
+/// The labels by which a series finds its partners. An empty one is as good as none.
+fn key_of(labels: &Labels, binary: &Binary) -> Labels {
+    let mut key = kept(labels, &binary.matching);
+    key.retain(|_, value| !value.is_empty());
+    key
+}
+
 /// A comparison without `bool` gives `kept` or nothing.
 fn combine(operator: Operator, left: f64, right: f64, kept: f64) -> Option<f64> {
     Some(match operator {
@@ -69,11 +76,11 @@ fn with_partner(binary: &Binary, mut vector: Vector, others: &Vector, has_partne
     let mut instants = BTreeMap::<_, BTreeSet<_>>::new();
     for (labels, points) in others {
         stratum_memory::checkpoint();
-        let known = instants.entry(kept(labels, &binary.matching)).or_default();
+        let known = instants.entry(key_of(labels, binary)).or_default();
         known.extend(points.iter().map(|it| it.0));
     }
     vector.retain_mut(|(labels, points)| {
-        let known = instants.get(&kept(labels, &binary.matching));
+        let known = instants.get(&key_of(labels, binary));
         points.retain(|point| known.is_some_and(|it| it.contains(&point.0)) == has_partner);
         !points.is_empty()
     });
@@ -91,7 +98,7 @@ fn pair(binary: &Binary, left: Vector, right: Vector) -> Result<Vector> {
     let mut partners = BTreeMap::<Labels, BTreeMap<usize, (usize, f64)>>::new();
     for (number, (labels, points)) in one.iter().enumerate() {
         checkpoint()?;
-        let known = partners.entry(kept(labels, &binary.matching)).or_default();
+        let known = partners.entry(key_of(labels, binary)).or_default();
         if points
             .iter()
             .any(|it| known.insert(it.0, (number, it.1)).is_some())
@@ -104,7 +111,7 @@ fn pair(binary: &Binary, left: Vector, right: Vector) -> Result<Vector> {
     let (mut parts, mut taken) = (Vec::new(), BTreeMap::<Labels, HashSet<usize>>::new());
     for (labels, points) in many {
         checkpoint()?;
-        let key = kept(&labels, &binary.matching);
+        let key = key_of(&labels, binary);
         let Some(known) = partners.get(&key) else {
             continue;
         };
@@ -141,10 +148,9 @@ fn pair(binary: &Binary, left: Vector, right: Vector) -> Result<Vector> {
 
 fn with_labels_of(labels: &Labels, names: &[String], partner: &Labels) -> Labels {
     let own = labels.iter().filter(|it| !names.contains(it.0));
-    let taken = partner
-        .iter()
-        .filter(|it| names.contains(it.0) && !it.1.is_empty());
+    let taken = partner.iter().filter(|it| names.contains(it.0));
     own.chain(taken)
+        .filter(|it| !it.1.is_empty())
         .map(|(name, value)| (name.clone(), value.clone()))
         .collect()
 }

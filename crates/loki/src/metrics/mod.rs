@@ -93,18 +93,21 @@ fn kept(labels: &Labels, grouping: &Grouping) -> Labels {
         .collect()
 }
 
-/// Joins the series that have the same labels. `None` if two of them have a point at one instant.
+/// Joins the series that have the same labels, each in the place of its first. `None` if two of them have a point at
+/// one instant.
 fn joined(parts: impl IntoIterator<Item = (Labels, Vec<Point>)>) -> Option<Vector> {
-    let mut all = BTreeMap::<_, Vec<_>>::new();
-    for (labels, points) in parts.into_iter().filter(|it| !it.1.is_empty()) {
-        all.entry(labels).or_default().extend(points);
+    let mut all = BTreeMap::<_, (usize, Vec<_>)>::new();
+    let parts = parts.into_iter().filter(|it| !it.1.is_empty());
+    for (place, (labels, points)) in parts.enumerate() {
+        let (_, known) = all.entry(labels).or_insert((place, Vec::new()));
+        known.extend(points);
     }
-    all.values_mut()
-        .for_each(|points| points.sort_by_key(|it| it.0));
-    let are_distinct = |points: &Vec<Point>| points.is_sorted_by(|a, b| a.0 < b.0);
-    all.values()
-        .all(are_distinct)
-        .then(|| all.into_iter().collect())
+    let in_order = all.into_iter().sorted_by_key(|it| it.1.0);
+    let series = in_order.map(|(labels, (_, mut points))| {
+        points.sort_by_key(|it| it.0);
+        (points.is_sorted_by(|a, b| a.0 < b.0)).then_some((labels, points))
+    });
+    series.collect()
 }
 
 fn aggregate(aggregation: Aggregation, grouping: &Grouping, mut vector: Vector) -> Result<Vector> {

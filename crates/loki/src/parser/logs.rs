@@ -3,10 +3,10 @@
 use itertools::Itertools;
 use stratum_logql::{
     Assignment, Comparison, ERROR, ERROR_DETAILS, Filter, Item, LineFilter, Matcher, Program,
-    Result, Stage, Task, Unit, Wanted, unsupported, values,
+    Result, Stage, Unit, Wanted, unsupported, values,
 };
 
-use super::{Parser, tokens::Kind};
+use super::{DEPTH_MAX, Parser, dots, tokens::Kind};
 use crate::{predicates::accepts, query::Logs};
 
 /// With whether each takes a regular expression, and whether it is negated.
@@ -35,7 +35,8 @@ const CONVERSIONS: [(&str, Unit); 3] = [
     ("duration_seconds", Unit::Duration),
     ("bytes", Unit::Bytes),
 ];
-const SIZE_UNITS: &str = "B kB KB MB GB TB PB KiB MiB GiB TiB PiB";
+/// The letters that the unit of a size may have in a query.
+const SIZE_LETTERS: &str = "BikKMGTP";
 
 impl Parser<'_> {
     pub(super) fn logs(&mut self) -> Result<Logs> {
@@ -55,26 +56,21 @@ impl Parser<'_> {
                 (logs.stages[at + 1..].iter()).all(|it| matches!(it, Stage::Filter(_)));
             self.require(are_filters, "only label filters can follow `unwrap`")?;
         }
-        let task = Task {
-            selector: logs.selector.clone(),
-            stages: logs.stages.clone(),
-            wanted: Wanted::Nothing,
-        };
-        Program::new(&task, self.regexes).map(drop)
+        Program::new(&logs.task(Wanted::Nothing), self.regexes).map(drop)
     }
 
     fn selector(&mut self) -> Result<Logs> {
         self.expect("{")?;
-        let selector = self.listed(Self::matcher)?;
+        let selector = self.listed(|it| it.matcher().map(dots::with_any_dot))?;
         self.expect("}")?;
         let accepts_empty = selector.iter().map(|it| accepts(it, "", self.regexes));
         self.require(
-            accepts_empty.collect::<Result<Vec<_>>>()?.contains(&false),
+            accepts_empty.collect::<Result<Vec<_>>>()?.contains(&false) || self.may_select_all,
             r#"a selector needs a matcher that an empty value does not pass, such as app=~".+""#,
         )?;
         Ok(Logs {
             selector,
-            stages: Vec::new(),
+            ..Logs::default()
         })
     }
 
@@ -160,7 +156,12 @@ impl Parser<'_> {
             let unit = unit.ok_or_else(|| self.unexpected("`duration` or `bytes`"))?;
             Stage::Unwrap(self.enclosed(Self::name)?, unit)
         } else {
-            Stage::Filter(self.disjunction()?)
+            let filter = self.filter()?;
+            self.require(
+                depth_of(&filter) <= 2 * (DEPTH_MAX + 1),
+                "a filter's commas and parentheses nest over 20 deep",
+            )?;
+            Stage::Filter(filter)
         })
     }
 
@@ -188,38 +189,50 @@ impl Parser<'_> {
 
     fn item(&mut self) -> Result<Item> {
         match MATCHERS.iter().any(|it| it.0 == self.ahead(1).source) {
-            true => self.matcher().map(Item::Matching),
+            true => self.matcher().map(dots::with_any_dot).map(Item::Matching),
             false => self.name().map(Item::Name),
         }
     }
 
-    fn disjunction(&mut self) -> Result<Filter> {
-        let mut parts = vec![self.conjunction()?];
-        while self.accept("or") {
-            parts.push(self.conjunction()?);
+    /// `and` binds more tightly than `or`. A comma or a space is an `and` too, but of the one test before it and all
+    /// that follows it. So `a or b, c or d` is `a or (b and (c or d))`.
+    fn filter(&mut self) -> Result<Filter> {
+        let mut lists = vec![self.alternatives()?];
+        while self.accept(",") || self.is_at("(") || self.peek().kind == Kind::Word {
+            lists.push(self.alternatives()?);
         }
-        Ok(joined(parts, Filter::Any))
+        let filter = lists.into_iter().rev().fold(None, |following, mut list| {
+            let last = list.last_mut().expect("it has an alternative");
+            match following {
+                Some(Filter::All(parts)) => last.extend(parts),
+                other => last.extend(other),
+            }
+            let list = list.into_iter().map(|it| joined(it, Filter::All));
+            Some(joined(list.collect(), Filter::Any))
+        });
+        Ok(filter.expect("there is a list"))
     }
 
-    /// A comma or a space is `and` too.
-    fn conjunction(&mut self) -> Result<Filter> {
-        let mut parts = vec![self.label_test()?];
-        while self.accept("and")
-            || self.accept(",")
-            || self.is_at("(")
-            || self.peek().kind == Kind::Word && !self.is_at("or")
-        {
-            parts.push(self.label_test()?);
+    /// Those that `or` parts, each with the tests that `and` parts.
+    fn alternatives(&mut self) -> Result<Vec<Vec<Filter>>> {
+        let (mut all, mut tests) = (Vec::new(), Vec::new());
+        loop {
+            tests.push(self.label_test()?);
+            if !self.accept("and") {
+                all.push(std::mem::take(&mut tests));
+                if !self.accept("or") {
+                    return Ok(all);
+                }
+            }
         }
-        Ok(joined(parts, Filter::All))
     }
 
     fn label_test(&mut self) -> Result<Filter> {
         if self.is_at("(") {
-            return self.enclosed(Self::disjunction);
+            return self.enclosed(Self::filter);
         }
         if matches!(self.ahead(2).kind, Kind::String(_)) {
-            return self.matcher().map(Filter::Text);
+            return self.matcher().map(dots::of_label_filter).map(Filter::Text);
         }
         let name = self.name()?;
         let is_error = [ERROR, ERROR_DETAILS].contains(&&*name);
@@ -236,10 +249,20 @@ fn joined(parts: Vec<Filter>, join: fn(Vec<Filter>) -> Filter) -> Filter {
     <[_; 1]>::try_from(parts).map_or_else(join, |[only]| only)
 }
 
+fn depth_of(filter: &Filter) -> usize {
+    match filter {
+        Filter::All(parts) | Filter::Any(parts) => {
+            1 + parts.iter().map(depth_of).max().unwrap_or(0)
+        }
+        Filter::Text(_) | Filter::Amount(..) => 0,
+    }
+}
+
 /// Its form says how the label is to be read.
 fn bound(literal: &str) -> Option<(f64, Unit)> {
     let unit = literal.trim_start_matches(|it: char| it.is_ascii_digit() || it == '.');
-    let size = || values::size(literal).filter(|_| SIZE_UNITS.split(' ').contains(&unit));
+    let size =
+        || values::size(literal).filter(|_| unit.chars().all(|it| SIZE_LETTERS.contains(it)));
     (values::number(literal).map(|it| (it, Unit::Number)))
         .or_else(|| values::duration(literal, true).map(|it| (values::seconds(it), Unit::Duration)))
         .or_else(|| size().map(|it| (it, Unit::Bytes)))

@@ -5,10 +5,12 @@ use stratum_logql::{
     re2::{self, Regex},
 };
 
+use stratum_model::Nanos;
+
 use super::{Parser, logs::COMPARISONS, tokens::Kind};
 use crate::query::{
-    Aggregation, Binary, LabelReplace, Metric, Operator, Order, OverTime, Range, Side, Statistic,
-    Summand,
+    Aggregation, Binary, LabelReplace, Logs, Metric, Operator, Order, OverTime, Range, Side,
+    Statistic, Summand,
 };
 
 /// A chain of operators is a tree as deep as it is long.
@@ -147,7 +149,7 @@ impl Parser<'_> {
 
     fn aggregate(&mut self, mut aggregation: Aggregation) -> Result<Metric> {
         let before = self.grouping("by", "without")?;
-        let mut inner = self.enclosed(|parser| {
+        let inner = self.enclosed(|parser| {
             if let Aggregation::Limit(_, count) = &mut aggregation {
                 let read = |text: &str| text.parse().ok().filter(|it| *it > 0);
                 *count = parser.literal("a positive integer", read)?;
@@ -162,12 +164,6 @@ impl Parser<'_> {
         let is_sort = matches!(aggregation, Aggregation::Sort(_));
         self.require(!is_sort || grouping.is_none(), "a sort has no grouping")?;
         let grouping = grouping.unwrap_or(Grouping::NO_LABEL);
-        if let (Aggregation::Reduce(Statistic::Sum), Metric::Range(range)) =
-            (aggregation, &mut inner)
-            && matches!(range.function, OverTime::Total(..))
-        {
-            range.keep_only(&grouping);
-        }
         Ok(Metric::Aggregate(aggregation, grouping, inner.into()))
     }
 
@@ -192,14 +188,7 @@ impl Parser<'_> {
                 *rank = parser.number()?;
                 parser.expect(",")?;
             }
-            let mut logs = parser.logs()?;
-            parser.expect("[")?;
-            let width = parser.duration()?;
-            parser.require(width > 0, "a range must be positive")?;
-            parser.expect("]")?;
-            let offset = parser.accept("offset").then(|| parser.duration());
-            parser.add_stages(&mut logs)?;
-            Ok((logs, width, offset.transpose()?.unwrap_or(0)))
+            parser.windowed_logs()
         })?;
         let unwraps = (logs.stages.iter()).any(|it| matches!(it, Stage::Unwrap(..)));
         if unwraps && function == OverTime::Total(Summand::One, true) {
@@ -215,16 +204,33 @@ impl Parser<'_> {
             may_group || grouping.is_none(),
             "this function has no grouping: put it in a sum",
         )?;
-        let mut range = Range {
+        Ok(Range {
             function,
             logs,
             width,
             offset,
             grouping: grouping.unwrap_or(Grouping::EVERY_LABEL),
-        };
-        if function == OverTime::Absent {
-            range.keep_only(&Grouping::NO_LABEL);
+        })
+    }
+
+    /// With the width and the offset of their window.
+    fn windowed_logs(&mut self) -> Result<(Logs, Nanos, Nanos)> {
+        // Parentheses enclose either the logs or all of this.
+        let mut depth = 0;
+        let mut enclosed = self.tokens[self.at..].iter().take_while(|it| {
+            depth += i32::from(it.source == "(") - i32::from(it.source == ")");
+            depth > 0
+        });
+        if enclosed.any(|it| it.source == "[") {
+            return self.enclosed(Self::windowed_logs);
         }
-        Ok(range)
+        let mut logs = self.logs()?;
+        self.expect("[")?;
+        let width = self.duration()?;
+        self.require(width > 0, "a range must be positive")?;
+        self.expect("]")?;
+        let offset = self.accept("offset").then(|| self.duration()).transpose()?;
+        self.add_stages(&mut logs)?;
+        Ok((logs, width, offset.unwrap_or(0)))
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Invariant: what it accepts can be compiled. So whether a form is refused does not depend on the data.
 
+mod dots;
 mod logs;
 mod metrics;
 mod tokens;
@@ -29,33 +30,16 @@ const LEFT_OUT: [&str; 7] = [
 ];
 
 pub fn parse(text: &str, regexes: &RegexBudget) -> Result<Query> {
-    let mut parser = Parser {
-        text,
-        tokens: tokens::tokens(text)?,
-        at: 0,
-        depth: 0,
-        operands: 0,
-        ranges: 0,
-        regexes,
-    };
-    let first = parser.tokens.iter().find(|it| it.source != "(");
-    let query = match first.is_some_and(|it| it.source == "{") {
-        true => {
-            let logs = parser.logs()?;
-            parser.check(&logs, false)?;
-            Query::Logs(logs)
-        }
-        false => Query::Metric(parser.metric(0)?),
-    };
-    match parser.peek().kind {
-        Kind::End => Ok(query),
-        _ => Err(parser.unexpected("the end")),
-    }
+    Parser::new(text, regexes)?.query()
 }
 
-/// For a route that takes no stages.
-pub fn parse_selector(text: &str, regexes: &RegexBudget) -> Result<Logs> {
-    match parse(text, regexes)? {
+/// For a route that takes no stages. Only that of `series` `may_select_all` streams.
+pub fn parse_selector(text: &str, may_select_all: bool, regexes: &RegexBudget) -> Result<Logs> {
+    let mut parser = Parser {
+        may_select_all,
+        ..Parser::new(text, regexes)?
+    };
+    match parser.query()? {
         Query::Logs(logs) if logs.stages.is_empty() => Ok(logs),
         _ => Err(unsupported("more than a stream selector, on this route,")),
     }
@@ -69,10 +53,41 @@ struct Parser<'a> {
     /// This and the next count those that have been read.
     operands: usize,
     ranges: usize,
+    may_select_all: bool,
     regexes: &'a RegexBudget,
 }
 
 impl<'a> Parser<'a> {
+    fn new(text: &'a str, regexes: &'a RegexBudget) -> Result<Self> {
+        Ok(Self {
+            text,
+            tokens: tokens::tokens(text)?,
+            at: 0,
+            depth: 0,
+            operands: 0,
+            ranges: 0,
+            may_select_all: false,
+            regexes,
+        })
+    }
+
+    fn query(&mut self) -> Result<Query> {
+        let first = self.tokens.iter().find(|it| it.source != "(");
+        let query = if first.is_some_and(|it| it.source == "{") {
+            let logs = self.logs()?;
+            self.check(&logs, false)?;
+            Query::Logs(logs)
+        } else {
+            let mut metric = self.metric(0)?;
+            metric.narrow_ranges(&[], self.regexes)?;
+            Query::Metric(metric)
+        };
+        match self.peek().kind {
+            Kind::End => Ok(query),
+            _ => Err(self.unexpected("the end")),
+        }
+    }
+
     fn peek(&self) -> &Token<'a> {
         self.ahead(0)
     }

@@ -20,6 +20,7 @@ async fn count(fixture: &Fixture, times: TimeRange) -> (BTreeMap<String, i64>, b
         selector: Vec::new(),
         stages: Vec::new(),
         wanted: Wanted::Stream,
+        needs: Default::default(),
     };
     let columns = vec![
         Scalar::Column(Column::Whole(AttributeMap::Resource)),

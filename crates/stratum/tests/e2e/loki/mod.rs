@@ -1,6 +1,7 @@
 //! Loki's query API: its answers, and its clients.
 
 mod access;
+mod series;
 mod stored;
 
 use std::{collections::BTreeMap, path::Path, process::Command};

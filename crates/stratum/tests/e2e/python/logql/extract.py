@@ -3,13 +3,13 @@
 import functools
 import json
 import re
-from collections.abc import Iterator
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator
 
 from .values import Invalid, Labels, Unspecified, regex
 
 Pairs = list[tuple[str, str]]
 STRING = r'"(?:\\.|[^"\\])*"'
+SPACE = " \t\r\n"
 
 
 def label_name(key: str) -> str:
@@ -17,50 +17,55 @@ def label_name(key: str) -> str:
     return f"_{name}" if name[:1].isdigit() else name
 
 
-@dataclass(frozen=True)
-class Json:
-    """A value with its source text, since a label has a number, an array or an object as it was written."""
-
-    source: str
-    members: tuple[tuple[str | int, "Json"], ...] = ()
-
-    def text(self) -> str:
-        if self.source.startswith('"'):
-            return str(json.loads(self.source)).replace("\ufffd", " ")
-        return "" if self.source == "null" else self.source
+class Broken(Exception):
+    """A line is not JSON even to Loki, which looks only for the end of each value."""
 
 
-@functools.cache
-def json_document(line: str) -> Json | None:
+def json_unescaped(text: str) -> str | None:
     try:
-        json.loads(line, parse_constant=int)
+        quotes_escaped = re.sub(r'(?s)\\.|"', lambda it: it[0].rjust(2, "\\"), text)
+        return re.sub("[\ud800-\udfff]", "\ufffd", json.loads(f'"{quotes_escaped}"', strict=False))
     except ValueError:
         return None
-    tokens = re.finditer(rf"{STRING}|[\[\]{{}}]|[^\s\[\]{{}},:]+", line)
-
-    def value(first: re.Match[str]) -> Json:
-        if first[0] not in ("{", "["):
-            return Json(first[0])
-        members: list[tuple[str | int, Json]] = []
-        while (token := next(tokens))[0] not in ("}", "]"):
-            members.append((json.loads(token[0]), value(next(tokens))) if first[0] == "{" else (len(members), value(token)))
-        return Json(line[first.start() : token.end()], tuple(members))
-
-    return value(next(tokens))
 
 
-def json_breaks_late(line: str) -> bool:
-    """Whether a parser that streams could have read a field of this broken line before it failed."""
-    return bool(re.match(rf'\s*{{\s*{STRING}\s*:\s*({STRING}|[^"\s])', line))
+def json_text(source: str) -> str:
+    if source == "null" or source[0] == "{":
+        return source.removeprefix("null")
+    return (json_unescaped(source[1:-1] if source[0] == '"' else source) or "").replace("\ufffd", " ")
 
 
-def json_fields(document: Json, prefix: str = "") -> Iterator[tuple[str, str]]:
-    for key, value in document.members:
-        name = "_".join(filter(None, [prefix, str(key).strip()]))
-        if value.source.startswith("{"):
-            yield from json_fields(value, name)
-        elif value.source != "null" and not value.source.startswith("["):
-            yield name, value.text()
+def json_value(text: str) -> str:
+    """The source of the value that the text begins with."""
+    if text[:1] in ("{", "["):
+        opening, closing, depth = text[0], "}" if text[0] == "{" else "]", 0
+        for token in re.finditer(rf'(?s){STRING}|["\[\]{{}}]', text):
+            depth += (token[0] == opening) - (token[0] == closing)
+            if token[0] == '"':
+                break
+            if not depth:
+                return text[: token.end()]
+    elif match := re.match(rf"(?s){STRING}|(?:true|false|null|[-0-9][^ \t\r\n,}}\]]*)(?![^ \t\r\n,}}\]])", text):
+        return match[0]
+    raise Broken
+
+
+def json_fields(text: str, enters: Callable[[str], bool] = lambda _: True, prefix: str = "") -> Iterator[tuple[str, str]]:
+    """Raises `Broken` once it has given those before a break. It `enters` only some inner objects, by their names."""
+    if not (text := text.lstrip(SPACE)).startswith("{"):
+        raise Broken
+    while not (text := text[1:].lstrip(SPACE)).startswith("}"):
+        if not (member := re.match(rf"(?s)({STRING})[{SPACE}]*:[{SPACE}]*", text)) or (key := json_unescaped(member[1][1:-1])) is None:
+            raise Broken
+        name, source = "_".join(filter(None, [prefix, key.strip()])), json_value(text[member.end() :])
+        if source[0] == "{" and enters(label_name(name)):
+            yield from json_fields(source, enters, name)
+        elif source[0] not in "{[n":
+            yield name, json_text(source)
+        if (text := text[member.end() + len(source) :].lstrip(SPACE)).startswith("}"):
+            return
+        if not text.startswith(","):
+            raise Broken
 
 
 @functools.cache
@@ -71,12 +76,22 @@ def json_path(path: str) -> list[str | int]:
     return [int(index) if index else field or key for field, key, index in re.findall(step, path)]
 
 
-def json_at(document: Json, path: str) -> str | None:
-    for step in json_path(path):
-        if not (found := [value for key, value in document.members if key == step]):
-            return None
-        document = found[0]
-    return document.text()
+def json_at(line: str, path: str) -> str | None:
+    """Raises `Broken` only if the value itself is."""
+    # The keys and indexes that lead to the next token. An object has None while a key is due.
+    here: list[str | int | None] = []
+    for token in re.finditer(rf'(?s)({STRING})[{SPACE}]*:|{STRING}|".*|[\[\]{{}},]|[^{SPACE}\[\]{{}},"]+', line):
+        if token[1] and here:
+            here[-1] = json_unescaped(token[1][1:-1])
+        elif token[0] in "}]":
+            here = here[:-1]
+        elif token[0] == "," and here:
+            here[-1] = here[-1] + 1 if isinstance(here[-1], int) else None
+        elif here == json_path(path):
+            return json_text(json_value(line[token.start() :]))
+        elif token[0] in "{[":
+            here.append(0 if token[0] == "[" else None)
+    return None
 
 
 def unquoted(text: str) -> str:

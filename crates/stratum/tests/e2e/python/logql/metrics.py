@@ -89,12 +89,19 @@ def asks_for_errors(predicate: s.Predicate) -> bool:
     return any(predicate.matches(f"{it}Err") for it in ["JSONParser", "LogfmtParser", "LabelFilter", "SampleExtraction"])
 
 
-def without_idle_parsers(query: s.Range) -> s.Range:
-    """Where the result keeps no label, Loki skips a parser whose labels no stage reads, so that raises no error."""
+def without_idle_formats(query: s.Range) -> s.Logs:
+    """Loki leaves out a `line_format` whose line nothing reads."""
     stages = query.logs.stages
-    readers = [at for at, it in enumerate(stages) if not isinstance(it, s.LineFilter | s.Fields | s.Captures)]
-    idle = lambda at, it: isinstance(it, s.Fields) and not it.wanted and at > max(readers, default=-1)
-    return replace(query, logs=replace(query.logs, stages=tuple(it for at, it in enumerate(stages) if not idle(at, it))))
+    readers = [at for at, it in enumerate(stages) if isinstance(it, s.LineFilter | s.Fields | s.Captures | s.LabelFormat)]
+    idle = lambda at, it: isinstance(it, s.LineFormat) and at > max(readers, default=-1) and not query.function.startswith("bytes")
+    return replace(query.logs, stages=tuple(it for at, it in enumerate(stages) if not idle(at, it)))
+
+
+def takes_grouping(function: str, inner: s.Range, grouping: s.Grouping) -> bool:
+    """Whether Loki hands an aggregation's grouping to its range."""
+    is_unwrapped = grouping.kind == "by" and any(isinstance(it, s.Unwrap) and it.name in grouping.names for it in inner.logs.stages)
+    is_extreme = function in ("min", "max") and inner.function == f"{function}_over_time" and not inner.grouping
+    return function == "sum" and inner.function in ADDITIVE or is_extreme and not is_unwrapped
 
 
 class Evaluator:
@@ -102,7 +109,7 @@ class Evaluator:
 
     def __init__(self, entries: list[Entry], start: int, end: int) -> None:
         self.entries, self.start, self.end = entries, start, end
-        self.rows: dict[s.Range, list[Row]] = {}
+        self.rows: dict[tuple[s.Range, s.Grouping | None], list[Row]] = {}
 
     def at(self, query: s.Metric, time: int) -> Samples | float:
         match query:
@@ -111,7 +118,7 @@ class Evaluator:
             case s.Vector(value):
                 return {(): value}
             case s.Range("absent_over_time"):
-                return self.range(without_idle_parsers(query), time)
+                return self.range(query, time, ALL_IN_ONE)
             case s.Range():
                 return self.range(query, time)
             case s.Aggregate():
@@ -126,10 +133,12 @@ class Evaluator:
         return samples if isinstance(samples, dict) else {(): samples}
 
     def range(self, query: s.Range, time: int, summed: s.Grouping | None = None) -> Samples:
-        if query not in self.rows:
+        grouping = query.grouping or summed
+        if (query, grouping) not in self.rows:
             reached = (it for it in self.entries if self.start - query.width < it.time + query.offset <= self.end)
-            self.rows[query] = pipeline.run(query.logs, reached)
-        rows = [it for it in self.rows[query] if time - query.width < it.time + query.offset <= time]
+            by = grouping.names if grouping and grouping.kind == "by" else None
+            self.rows[query, grouping] = pipeline.run(without_idle_formats(query), reached, by)
+        rows = [it for it in self.rows[query, grouping] if time - query.width < it.time + query.offset <= time]
         stages = query.logs.stages
         if not any(isinstance(it, s.LabelFilter) and asks_for_errors(it.predicate) for it in stages):
             if errors := [it.parsed[ERROR] for it in rows if ERROR in it.parsed]:
@@ -139,11 +148,12 @@ class Evaluator:
             known = {it.name: it.value for it in query.logs.matchers if it.op == "=" and names.count(it.name) == 1}
             return {} if rows else {label_set(known): 1.0}
         unwrapped = next((it.name for it in stages if isinstance(it, s.Unwrap)), None)
-        grouping = query.grouping or summed
         named = grouping and grouping.kind == "by" and grouping.names
         series: dict[LabelSet, list[Row]] = {}
         for row in rows:
             labels = {name: value for name, value in row.labels().items() if name != unwrapped or named}
+            if ERROR not in labels and (unwrapped or grouping not in (None, s.Grouping("without", ()))):
+                labels.pop(DETAILS, None)
             kept = {name: value for name, value in labels.items() if name in (ERROR, DETAILS)}
             if kept.get(DETAILS) == ANY_DETAILS and not (summed and not summed.keeps(DETAILS)):
                 raise Unspecified("series that the wording of errors tells apart")
@@ -152,8 +162,8 @@ class Evaluator:
 
     def aggregate(self, query: s.Aggregate, time: int) -> Samples:
         inner, grouping = query.inner, query.grouping or ALL_IN_ONE
-        if query.function == "sum" and isinstance(inner, s.Range) and inner.function in ADDITIVE:
-            samples = self.range(without_idle_parsers(inner) if grouping == ALL_IN_ONE else inner, time, grouping)
+        if isinstance(inner, s.Range) and takes_grouping(query.function, inner, grouping):
+            samples = self.range(inner, time, grouping)
         else:
             samples = self.vector(inner, time)
         if query.function.startswith("sort"):
@@ -207,7 +217,7 @@ def binary(query: s.Binary, left: Samples | float, right: Samples | float) -> Sa
 
 
 def join(query: s.Binary, left: Samples, right: Samples) -> Samples:
-    key = lambda labels: project(labels, query.matching)
+    key = lambda labels: tuple(it for it in project(labels, query.matching) if it[1])
     if query.op == "or":
         taken = set(map(key, left))
         return left | {labels: value for labels, value in right.items() if key(labels) not in taken}
@@ -225,7 +235,7 @@ def join(query: s.Binary, left: Samples, right: Samples) -> Samples:
             continue
         if query.group:
             names = query.group.names
-            result = label_set({n: v for n, v in labels if n not in names} | {n: v for n, v in partner if n in names and v})
+            result = label_set({n: v for n, v in labels if n not in names and v} | {n: v for n, v in partner if n in names and v})
         else:
             result = key(labels)
         if result in joined:

@@ -44,7 +44,7 @@ def typed(literal: str) -> tuple[Callable[[str], float | None], float]:
         return values.number, amount
     if (amount := values.duration(literal, values.QUERY_UNITS)) is not None:
         return values.duration, amount
-    if re.fullmatch(r"[\d.]+(B|kB|[KMGTP]i?B)", literal) and (amount := values.size(literal)) is not None:
+    if re.fullmatch(r"[\d.]+[BikKMGTP]+", literal) and (amount := values.size(literal)) is not None:
         return values.size, amount
     raise Invalid(f"{literal} is no number, duration or size")
 
@@ -203,8 +203,11 @@ class Parser:
 
     def conjunction(self) -> s.Predicate:
         left = self.predicate()
-        while self.accept("and", ",") or self.peek() == "(" or (self.peek().isidentifier() and self.peek().lower() != "or"):
+        while self.accept("and"):
             left = s.Junction("and", left, self.predicate())
+        # Loki's grammar gives a comma and a space no rank, so all that follows is their right side.
+        if self.accept(",") or self.peek() == "(" or (self.peek().isidentifier() and self.peek().lower() != "or"):
+            return s.Junction("and", left, self.disjunction())
         return left
 
     def predicate(self) -> s.Predicate:
@@ -268,17 +271,27 @@ class Parser:
             return s.LabelReplace(inner, *arguments)
         return s.Scalar(self.number())
 
-    def range(self, function: str) -> s.Range:
-        self.expect("(")
-        parameter = self.closed(self.number(), ",") if function == "quantile_over_time" else None
+    def windowed(self) -> tuple[s.Logs, int, int]:
+        start = self.at
+        if self.accept("("):
+            try:
+                return self.closed(self.windowed())
+            except Invalid:
+                self.at = start
         logs = self.closed(self.logs(), "[")
         width = self.closed(self.duration(), "]")
         offset = self.duration() if self.accept("offset") else 0
-        stages = self.closed(logs.stages + self.stages())
+        return s.Logs(logs.matchers, logs.stages + self.stages()), width, offset
+
+    def range(self, function: str) -> s.Range:
+        self.expect("(")
+        parameter = self.closed(self.number(), ",") if function == "quantile_over_time" else None
+        logs, width, offset = self.closed(self.windowed())
+        stages = logs.stages
         grouping = self.grouping("by", "without")
         unwraps = [at for at, it in enumerate(stages) if isinstance(it, s.Unwrap)]
         require(width > 0, "a range must be positive")
         require(function in OF_EITHER or bool(unwraps) != (function in OF_LINES), f"{function} does not go with this pipeline")
         require(not unwraps or all(isinstance(it, s.LabelFilter) for it in stages[unwraps[0] + 1 :]), "only label filters follow unwrap")
         require(not grouping or function in GROUPABLE, f"{function} has no grouping")
-        return s.Range(function, s.Logs(logs.matchers, stages), width, offset, parameter, grouping)
+        return s.Range(function, logs, width, offset, parameter, grouping)

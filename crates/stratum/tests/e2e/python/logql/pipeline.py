@@ -1,6 +1,7 @@
 """Runs a log query: selects streams, and passes each entry through the stages from left to right."""
 
 import operator
+import re
 from collections.abc import Callable, Iterable
 
 from . import extract, syntax as s, values
@@ -26,13 +27,17 @@ COMPARE: dict[str, Callable[[float, float], bool]] = {
 class Row:
     """An entry on its way through a pipeline. A name is in at most one of `stream`, `metadata` and `parsed`."""
 
-    def __init__(self, entry: Entry) -> None:
+    def __init__(self, entry: Entry, required: set[str] | None = None) -> None:
         self.time, self.line, self.stream = entry.time, entry.line, dict(entry.labels)
         renamed = {name + "_extracted" * (name in self.stream): value for name, value in entry.metadata.items()}
         self.metadata = {name: value for name, value in renamed.items() if name not in self.stream}
         self.parsed: Labels = {}
         # The names that a stage has set, even if a later one dropped them.
         self.written: set[str] = set()
+        # The stream's names that no stage has removed, even if one has overwritten them.
+        self.base = set(self.stream)
+        # Parsers look only for these, and stop once they have them.
+        self.required = required
         self.unwrapped = 0.0
 
     def labels(self) -> Labels:
@@ -41,28 +46,36 @@ class Row:
     def remove(self, name: str) -> None:
         for category in (self.stream, self.metadata, self.parsed):
             category.pop(name, None)
+        self.base.discard(name)
 
     def put(self, name: str, value: str) -> None:
-        self.remove(name)
+        self.stream.pop(name, None)
+        self.metadata.pop(name, None)
         self.parsed[name] = value
         self.written.add(name)
 
     def free_name(self, name: str) -> str:
-        return f"{name}_extracted" if name in self.stream or name in self.metadata else name
+        return f"{name}_extracted" if name in self.base or name in self.metadata else name
+
+    def has_all(self) -> bool:
+        return self.required is not None and self.required <= self.written
 
     def extract_all(self, pairs: Iterable[tuple[str, str]]) -> None:
         for key, value in pairs:
             if (name := self.free_name(extract.label_name(key))) and name not in self.written:
                 self.put(name, value)
+            if self.has_all():
+                return
 
-    def extract_wanted(self, found: dict[str, str | None]) -> None:
-        """A listed name overwrites an earlier stage's label, unless it had to be renamed. A missing field is empty."""
-        for name, value in sorted(found.items(), key=lambda it: self.free_name(it[0]) != it[0]):
-            if value is None:
-                if name not in self.labels():
-                    self.parsed[name] = ""
-            elif (free := self.free_name(name)) == name or free not in self.written:
-                self.put(free, value)
+    def extract_wanted(self, name: str, value: str) -> None:
+        """A listed name overwrites an earlier label, unless it had to be renamed."""
+        if (free := self.free_name(name)) == name or free not in self.written:
+            self.put(free, value)
+
+    def fill(self, stage: s.Fields) -> None:
+        for name, _ in stage.wanted:
+            if name not in self.labels():
+                self.put(name, "")
 
     def fail(self, error: str) -> None:
         self.parsed |= {ERROR: error, DETAILS: ANY_DETAILS}
@@ -72,21 +85,49 @@ def selected(matchers: Iterable[s.Matcher], labels: Labels) -> bool:
     return all(it.matches(labels.get(it.name, "")) for it in matchers)
 
 
-def run(query: s.Logs, entries: Iterable[Entry]) -> list[Row]:
-    rows = [Row(it) for it in entries if selected(query.matchers, it.labels)]
-    for at, stage in enumerate(query.stages):
-        rows = [row for row in rows if passes(stage, row, query.stages[at + 1 :])]
-    return rows
+def run(query: s.Logs, entries: Iterable[Entry], by: tuple[str, ...] | None = None) -> list[Row]:
+    """`by` has the labels of a metric's series, if they are fixed."""
+    required = None if by is None else {it for name in (*by, *names_read(query.stages)) for it in (name, name.removesuffix("_extracted"))}
+    rows = [Row(it, required) for it in entries if selected(query.matchers, it.labels)]
+    return [row for row in rows if all(passes(it, row) for it in query.stages)]
 
 
-def passes(stage: s.Stage, row: Row, later: tuple[s.Stage, ...]) -> bool:
+def tests(predicate: s.Predicate) -> list[s.Matcher | s.Comparison]:
+    return tests(predicate.left) + tests(predicate.right) if isinstance(predicate, s.Junction) else [predicate]
+
+
+def names_read(stages: tuple[s.Stage, ...]) -> list[str]:
+    """From the first stage that can set a label or an error."""
+    names: list[str] = []
+    started, fields = False, lambda template: re.findall(r"\{\{\s*\$?\.(\w+)", template)
+    for stage in stages:
+        match stage:
+            case s.LineFilter():
+                continue
+            case s.LabelFilter(predicate):
+                if not started and all(isinstance(it, s.Matcher) for it in tests(predicate)):
+                    continue
+                names += [it.name for it in tests(predicate) if it != s.Matcher(it.name, "=~", ".*")]
+            case s.LineFormat(template):
+                names += fields(template)
+            case s.LabelFormat(assignments):
+                names += [name for it in assignments for name in (fields(it.source) if it.is_template else [it.source])]
+            case s.Unwrap(name):
+                names.append(name)
+        started = True
+    return names
+
+
+def passes(stage: s.Stage, row: Row) -> bool:
     match stage:
         case s.LineFilter(op, alternatives):
             return any(extract.line_matches(op, it, row.line) for it in alternatives) != op.startswith("!")
         case s.LabelFilter(predicate):
             return holds(predicate, row)
+        case s.Fields() | s.Captures() if row.has_all():
+            pass
         case s.Fields("json"):
-            read_json(stage, row, later)
+            read_json(stage, row)
         case s.Fields():
             read_logfmt(stage, row)
         case s.Captures("pattern", source):
@@ -115,12 +156,13 @@ def passes(stage: s.Stage, row: Row, later: tuple[s.Stage, ...]) -> bool:
 
 def holds(predicate: s.Predicate, row: Row) -> bool:
     if isinstance(predicate, s.Junction):
-        return (any if predicate.op == "or" else all)(holds(it, row) for it in (predicate.left, predicate.right))
+        left = holds(predicate.left, row)
+        return left or holds(predicate.right, row) if predicate.op == "or" else holds(predicate.right, row) and left
     text = row.labels().get(predicate.name)
     if isinstance(predicate, s.Matcher):
         if text == ANY_DETAILS and predicate.value:
             raise Unspecified("the wording of an error")
-        return predicate.matches(text or "")
+        return predicate.matches(text or "", "\n" in (text or "") and runs_no_expression(predicate.value))
     if text is None:
         return False
     read, literal = typed(predicate.literal)
@@ -131,33 +173,46 @@ def holds(predicate: s.Predicate, row: Row) -> bool:
     return True
 
 
-def read_json(stage: s.Fields, row: Row, later: tuple[s.Stage, ...]) -> None:
-    document = extract.json_document(row.line)
-    if document and stage.wanted and document.source[0] in "{[":
-        row.extract_wanted({name: extract.json_at(document, path) for name, path in stage.wanted})
-    elif document and document.source[0] == "{":
-        row.extract_all(extract.json_fields(document))
-    elif stage.wanted and row.line[:1] in ("", "{", "[", '"'):
-        raise Unspecified("json with parameters, of a line that only begins like JSON")
-    else:
-        # The fields before the break do not matter if the line is then dropped for its error.
-        before_filter = later[: later.index(NO_ERROR)] if NO_ERROR in later else None
-        if extract.json_breaks_late(row.line) and (before_filter is None or any(isinstance(it, s.Projection) for it in before_filter)):
-            raise Unspecified("the fields before a break in JSON")
+def runs_no_expression(source: str) -> bool:
+    """Whether Loki makes plain tests of a label filter's regular expression. Only then does a dot match a line break."""
+    choice = r"(?:\.\+|(?:\.\*)?(?:[^\\.+*?()|\[{^$]|\\\W)*(?:\.\*)?)"
+    if re.fullmatch(rf"(?:\(\?i\))?{choice}(?:\|{choice})*", source):
+        return True
+    if "(" in source and "." in source:
+        raise Unspecified("a dot beside a group, against a line break")
+    return False
+
+
+def read_json(stage: s.Fields, row: Row) -> None:
+    if not stage.wanted:
+        enters = lambda name: row.required is None or any(it.startswith(name) for it in row.required)
+        try:
+            row.extract_all(extract.json_fields(row.line, enters))
+        except extract.Broken:
+            row.fail("JSONParserErr")
+    elif row.line[:1] in ("{", "[", '"'):
+        for name, path in stage.wanted:
+            try:
+                if (value := extract.json_at(row.line, path)) is not None:
+                    row.extract_wanted(name, value)
+            except extract.Broken:
+                row.fail("JSONParserErr")
+        row.fill(stage)
+    elif row.line:
         row.fail("JSONParserErr")
 
 
 def read_logfmt(stage: s.Fields, row: Row) -> None:
     pairs, failed = extract.logfmt(row.line, "--strict" in stage.flags)
-    if stage.wanted:
-        found = {name: [value for key, value in pairs if key == wanted] for name, wanted in stage.wanted}
-        if any(len(set(it)) > 1 for it in found.values()):
-            raise Unspecified("logfmt with parameters, of a repeated key")
-        row.extract_wanted({name: it[0] if it else None for name, it in found.items()})
-    else:
+    if not stage.wanted:
         row.extract_all(it for it in pairs if it[1] or "--keep-empty" in stage.flags)
-    if failed:
+    for key, value in pairs:
+        for name, wanted in () if row.has_all() else stage.wanted:
+            if extract.label_name(key) == extract.label_name(wanted):
+                row.extract_wanted(name, value)
+    if failed and not row.has_all():
         row.fail("LogfmtParserErr")
+    row.fill(stage)
 
 
 def format_labels(assignments: tuple[s.Assignment, ...], row: Row) -> None:

@@ -58,6 +58,7 @@ def json_line(rng: random.Random, chosen: Labels) -> str:
     members = [(name, written(name, value)) for name, value in chosen.items()]
     odd = [("req", '{"id": 7, "geo":{"city":"Oslo"}}'), ("req", '{"id":8}'), ("tags", '["a", "b"]'), ("cached", "true"), ("gone", "null")]
     odd += [("user-agent", '"curl/8"'), ("2fa", "false"), ("http.route", '"\\/cart"'), ("user", '"second"'), ("note", '"one\\ntwo"')]
+    odd += [("agent", r'"say \x22hi\x22"'), ("code", "009"), ("ratios", "[1,NaN]")]
     comma, colon = rng.choice([(",", ":"), (",", ":"), (", ", ": ")])
     members += dict(rng.sample(odd, rng.randrange(3))).items()
     return "{" + comma.join(f'"{name}"{colon}{value}' for name, value in members) + "}"
@@ -65,7 +66,7 @@ def json_line(rng: random.Random, chosen: Labels) -> str:
 
 def logfmt_line(rng: random.Random, chosen: Labels) -> str:
     quote = lambda value: json.dumps(value, ensure_ascii=False) if set(value) & set(' "=\\') or rng.random() < 0.1 else value
-    odd = ["cached", "user-agent=curl/8", "2fa=false", "user=second", "=orphan", "a=b=c"]
+    odd = ["cached", "user-agent=curl/8", "2fa=false", "user=second", "=orphan", "a=b=c", "req.id=7"]
     return " ".join([f"{name}={quote(value)}" for name, value in chosen.items()] + rng.sample(odd, rng.randrange(2))) or "idle"
 
 

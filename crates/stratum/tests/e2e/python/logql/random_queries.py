@@ -16,7 +16,7 @@ STREAM_VALUES = {name: sorted({it[name] for it, _ in STREAMS if name in it}) for
 STREAM_VALUES["service_name"] = ["api", "api-gateway", "worker", "edge", "sshd", "torn", "unknown_service"]
 STORED_VALUES = STREAM_VALUES | METADATA | {"detected_level": ["info", "warn", "error", "unknown"]}
 PARSED_VALUES = VALUES | {"env_extracted": ["inner"], "method_extracted": ["GET"], "req_id": ["7"], "req_geo_city": ["Oslo"]}
-PARSED_VALUES |= {"cached": ["true"], "user_agent": ["curl/8"], "_2fa": ["false"], "tags": ["a"]}
+PARSED_VALUES |= {"cached": ["true"], "user_agent": ["curl/8"], "_2fa": ["false"], "tags": ["a"], "note": ["one\ntwo"], "code": ["009"]}
 LITERALS = {"status": ["200", "404", "500"], "amount": ["0", "2.5", "-1", "1000"], "took": ["1s", "250ms", "1m30s"], "size": ["1kB", "1KiB", "1MB"]}
 SUBSTRINGS = [*MESSAGES, "", "auth", "fail", "Fail", "arge", "status", '"status":5', "level=", "GET /", "00", "ö", "\\u", ".", "error", "_", "%"]
 REGEXES = ["(?i)error|fail", "(?i)échec", "time.?out", r"\b50\d\b", "^[{1]", "s$", r"gr\w+e", "(GET|POST) /c", "", "支.い", r"user\W+[bB]ob"]
@@ -31,7 +31,7 @@ PLAIN = [
     s.Captures("regexp", r"for (?P<user>\S+)? from (?P<ip>[\d.]+)"),
 ]
 PATHS = [("status", "status"), ("who", "user"), ("city", "req.geo.city"), ("req_id", 'req["id"]'), ("tag", "tags[1]"), ("tags", "tags"), ("amount", "amount")]
-KEYS = [("status", "status"), ("who", "user"), ("took", "took"), ("msg", "msg")]
+KEYS = [("status", "status"), ("who", "user"), ("took", "took"), ("msg", "msg"), ("req_id", "req_id")]
 
 
 class Queries:

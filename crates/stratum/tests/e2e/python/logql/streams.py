@@ -29,8 +29,10 @@ def push_body(entries: list[Entry]) -> object:
 
 
 def detected_level(entry: Entry) -> str:
-    document = extract.json_document(entry.line)
-    in_line = dict(extract.json_fields(document) if document else extract.logfmt(entry.line)[0])
+    try:
+        in_line = dict(extract.json_fields(entry.line))
+    except extract.Broken:
+        in_line = dict(extract.logfmt(entry.line)[0])
     stated = [fields[name] for fields in (entry.labels, entry.metadata, in_line) for name in LEVEL_FIELDS if name in fields]
     words = stated + re.findall(r"[A-Za-z]+", entry.line)
     return next((LEVELS[it.lower()] for it in words if it.lower() in LEVELS), "unknown")

@@ -17,8 +17,8 @@ class Matcher:
     op: str
     value: str
 
-    def matches(self, value: str) -> bool:
-        found = bool(regex(self.value).fullmatch(value)) if "~" in self.op else value == self.value
+    def matches(self, value: str, dot_all: bool = True) -> bool:
+        found = bool(regex(self.value, dot_all).fullmatch(value)) if "~" in self.op else value == self.value
         return found != self.op.startswith("!")
 
     def __str__(self) -> str:
