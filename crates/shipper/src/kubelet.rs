@@ -19,6 +19,14 @@ static POD: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(&format!("^(.+?)-(?:{})$", suffixes.join("|"))).expect("the pattern is valid")
 });
 
+/// Kubernetes cuts the start of a pod's name so that it has this length with its five random characters.
+const NAME_BYTES_MAX: usize = 63;
+/// Such a name, which may have kept some of its Deployment's hash.
+static CUT_POD: LazyLock<Regex> = LazyLock::new(|| {
+    let suffix = "(?:-[0-9bcdfghjklmnpqrstvwxz]{1,10})?[24-9bcdfghjklmnpqrstvwxz]{5}";
+    Regex::new(&format!("^(.+?){suffix}$")).expect("the pattern is valid")
+});
+
 #[derive(Clone)]
 pub struct Container {
     name: String,
@@ -49,14 +57,17 @@ impl Container {
         }
     }
 
-    /// The pod's name, without what its controller added. A pod that has none may be a static one, which is named
-    /// after its container and its node, as `etcd-master` is.
+    /// The pod's name, without what its controller added. A static pod is named after its container and its node, as
+    /// `etcd-master-1` is. Its uid is a hash, which lacks the dashes of any other's.
     pub fn workload(&self) -> &str {
-        match POD.captures(&self.pod).and_then(|it| it.get(1)) {
-            Some(workload) => workload.as_str(),
-            None if self.pod.starts_with(&format!("{}-", self.name)) => &self.name,
-            None => &self.pod,
-        }
+        let by = |pattern: &Regex| Some(pattern.captures(&self.pod)?.get(1)?.as_str());
+        let is_named_after_container = self.pod.starts_with(&format!("{}-", self.name));
+        let of_container = is_named_after_container.then_some(&*self.name);
+        (of_container.filter(|_| !self.pod_uid.contains('-')))
+            .or_else(|| by(&POD))
+            .or_else(|| by(&CUT_POD).filter(|_| self.pod.len() == NAME_BYTES_MAX))
+            .or(of_container)
+            .unwrap_or(&self.pod)
     }
 
     /// As OpenTelemetry names them.
@@ -94,6 +105,36 @@ mod tests {
                 Container::of_folder(Path::new(&folder)).unwrap().workload(),
                 workload
             );
+        }
+    }
+
+    fn workload_of(pod: &str, uid: &str, container: &str) -> String {
+        let folder = format!("/var/log/pods/shop_{pod}_{uid}/{container}");
+        let container = Container::of_folder(Path::new(&folder)).unwrap();
+        container.workload().into()
+    }
+
+    #[test]
+    fn a_static_pod_is_told_from_a_stateful_sets_by_its_uid() {
+        assert_eq!(workload_of("etcd-master-1", "0b1c", "etcd"), "etcd");
+        assert_eq!(
+            workload_of("kube-proxy-ip-10-0-1-23", "0b1c", "kube-proxy"),
+            "kube-proxy"
+        );
+        assert_eq!(
+            workload_of("redis-master-0", "0b-1c", "redis"),
+            "redis-master"
+        );
+    }
+
+    #[test]
+    fn all_pods_of_a_deployment_have_one_workload_however_long_its_name_is() {
+        for length in 40..70 {
+            let name = format!("shop-{}", "a".repeat(length - 5));
+            for (hash, random) in [("7d9f8b6c5d", "x2x4k"), ("5bc4d98f7", "24567")] {
+                let pod = format!("{:.58}{random}", format!("{name}-{hash}-"));
+                assert_eq!(workload_of(&pod, "0b-1c", "shop"), format!("{name:.58}"));
+            }
         }
     }
 }

@@ -11,11 +11,11 @@
 //!    next poll, since a stack trace may follow it.
 //!
 //! The files are the queue: while the node is away, nothing more is read, and the other steps go on.
-//! A file that is deleted meanwhile is copied to the `spool`.
+//! A file that is deleted before all its lines are acknowledged is copied to the `spool`.
 //!
-//! Invariant: a label is saved before a line is sent under it, and a position after the line is
-//! acknowledged. So a kill at any moment only makes the next follower send some lines again, with the
-//! uids that they had. journal/following.md has the reasons.
+//! Invariant: a label, and the times by which a copy gets it, are saved before a line is sent under it. A position
+//! is saved after the line is acknowledged. So a kill at any moment only makes the next follower send some lines
+//! again, with the uids that they had. journal/following.md has the reasons.
 
 mod empty;
 mod files;
@@ -168,9 +168,7 @@ impl Follower {
             if self.shared.age_max.get().is_some() {
                 self.outbox.resend_a_segment();
             }
-            if self.shared.age_max.get().is_none() || self.outbox.is_stalled() {
-                self.files.spool_some();
-            }
+            self.files.spool_some();
             while self.send_some(stopped_at.is_some()) && Instant::now() < next_poll {}
             if let Some(stopped_at) = stopped_at {
                 // A program that writes on must not keep it from stopping, so there is no further poll.
@@ -231,7 +229,7 @@ impl Follower {
             encoder
         };
         let (mut batch, mut shares) = (Batch::default(), Vec::new());
-        let files = tails.len();
+        let (files, mut has_new_times) = (tails.len(), false);
         for _ in 0..files {
             if batch.is_full() {
                 break;
@@ -240,10 +238,11 @@ impl Follower {
             tails.rotate_left(1);
             let tail = tails.back_mut().expect("there are some");
             if tail.is_due(is_stopping) {
-                let first = batch.records;
+                let (first, timed_at) = (batch.records, tail.known.timed_at);
                 if let Err(error) = tail.read(&mut batch, is_stopping, encoder) {
                     complaints.tell(&tail.source.path, &error);
                 }
+                has_new_times |= tail.known.timed_at != timed_at;
                 tail.share_memory_among(files);
                 shares.push(Share {
                     answered: tail.answered.clone(),
@@ -251,6 +250,9 @@ impl Follower {
                     records: first..batch.records,
                 });
             }
+        }
+        if has_new_times {
+            self.files.save();
         }
         self.outbox.send(batch, shares);
         true

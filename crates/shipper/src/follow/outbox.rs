@@ -104,7 +104,6 @@ struct InFlight {
     /// If its lines had been set aside.
     segment: Option<PathBuf>,
     bytes: usize,
-    sent_at: Instant,
 }
 
 /// The failure that was last reported, while it lasts.
@@ -166,11 +165,6 @@ impl Outbox {
             && self.in_flight.iter().map(|it| it.bytes).sum::<usize>() < window
     }
 
-    /// Whether the oldest request has had time to fail and be tried again.
-    pub fn is_stalled(&self) -> bool {
-        (self.in_flight.front()).is_some_and(|it| it.sent_at.elapsed() > RETRY_PAUSE)
-    }
-
     pub fn is_empty(&self) -> bool {
         self.in_flight.is_empty()
     }
@@ -223,7 +217,6 @@ impl Outbox {
             shares,
             segment,
             bytes: batch.request.len(),
-            sent_at: Instant::now(),
         });
         if batch.records == 0 {
             sender.send(Answer::default()).ok();

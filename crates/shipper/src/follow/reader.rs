@@ -102,11 +102,15 @@ impl Reader {
         self.pieces.is_some()
     }
 
+    /// Whether the last line that it has read lacks its line break or its last part.
+    pub fn ends_within_line(&self) -> bool {
+        self.unfinished.is_some() || self.encoder.holds_cut_line()
+    }
+
     /// If the next line may join the last log: how long its file should stand still before [`Self::end_log`].
     /// A stack trace that ends within a line waits with that line instead.
     pub fn wait_for_next_line(&self) -> Option<Duration> {
-        let is_within_line = self.unfinished.is_some() || self.encoder.holds_cut_line();
-        let waits_with_line = is_within_line && self.encoder.holds_stack_trace();
+        let waits_with_line = self.ends_within_line() && self.encoder.holds_stack_trace();
         let is_replaying = self.encoder.lines() < self.position;
         (self.encoder.wait_for_next_line()).filter(|_| !(waits_with_line || is_replaying))
     }

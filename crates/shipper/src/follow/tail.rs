@@ -71,6 +71,8 @@ pub struct Tail {
     /// It was rotated, ends within a line, and has no writer.
     is_abandoned: bool,
     is_deleted: bool,
+    /// It lies in the spool.
+    is_copy: bool,
     /// Another file has its text now, and its place in the load state.
     pub is_succeeded: bool,
 }
@@ -100,6 +102,7 @@ impl Tail {
             active_at: Instant::now(),
             new_time_since: None,
             is_deleted: false,
+            is_copy: false,
             is_succeeded: false,
         }
     }
@@ -110,6 +113,7 @@ impl Tail {
         Self {
             given: None,
             log: None,
+            is_copy: true,
             is_finished: false,
             ..Self::new(known, copy, listed, destination)
         }
@@ -133,7 +137,8 @@ impl Tail {
 
     /// Whether it has lines that only this process can still send.
     pub fn is_last_copy(&self) -> bool {
-        let is_behind = self.known.unsent_lines(self.acknowledged()) > 0;
+        let is_behind = self.known.unsent_lines(self.acknowledged()) > 0
+            || (self.reader.iter()).any(Reader::ends_within_line);
         self.is_deleted && !self.is_succeeded && !self.known.is_emptied && is_behind
     }
 
@@ -294,6 +299,7 @@ impl Tail {
         match self.given {
             _ if self.known.is_emptied => is_idle || is_stopping,
             _ if self.source.is_packed() => true,
+            _ if self.is_copy => true,
             None => is_idle || (is_stopping && self.is_deleted),
             Some(_) => self.is_old() || self.is_abandoned,
         }
@@ -345,6 +351,7 @@ impl Tail {
         if reader.text().bytes() > self.known.text.whole.bytes {
             self.known.text = reader.text().build();
             self.known.note_if_timed();
+            self.saved_position = None;
             // An archive that has grown is read once more when it is next identified.
             self.known.seen.length = if self.source.is_packed() {
                 0

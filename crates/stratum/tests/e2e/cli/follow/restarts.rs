@@ -507,3 +507,31 @@ async fn a_log_whose_last_file_is_not_found_is_named_and_other_names_are_left_al
     rig.expect(&["1", "3", "4"]).await;
     assert_eq!(rig.logs_that_need_a_pattern(), ["app.log"]);
 }
+
+#[tokio::test]
+async fn a_kill_just_after_a_logs_first_times_and_a_copytruncate_double_nothing() {
+    let lines = dated(502);
+    let mut rig = Rig::following(&text_of(&lines[..1])).await;
+    rig.append("app.log", &text_of(&lines[1..501]));
+    let stored = async || rig.shell.bed.count("logs WHERE service = 'app'").await;
+    eventually("they are stored", stored, |it| *it >= 500).await;
+    rig.kill().await;
+    rig.write("app.log.1", text_of(&lines[..501]));
+    rig.write("app.log", text_of(&lines[501..]));
+    rig.start();
+    rig.expect(&lines).await;
+}
+
+#[tokio::test]
+async fn half_a_line_of_a_deleted_file_outlasts_a_kill_though_the_node_was_up() {
+    let part = format!("{} stdout P Loading", Utc::now().format("%FT%T%.3fZ"));
+    for half in [format!("{part}\n"), "Loading".into()] {
+        let mut rig = Rig::following(&format!("up\n{half}")).await;
+        rig.expect(&["up"]).await;
+        rig.shell.remove("app.log");
+        rig.settle().await;
+        rig.kill().await;
+        rig.start();
+        rig.expect(&["up", half.trim_end()]).await;
+    }
+}
