@@ -133,7 +133,7 @@ The recorder had one more change, which nobody else has read: when the manifest 
 | Recording 90418, of 11.1M records | 60 | **Failed** M7, and never exercised H7 |
 | The checker on idle cores, with only `flipped-bytes`, `lost-file` and `kill-node`: 90431 to 90433 | 111 | Passed, with all 17 damaged files named. These were run to tell starvation from a fault, and do not replace the failed runs |
 
-- **F2 and V78 are one block of 84 logs, which got a 204 from Loki's route and was not stored.** It was twelve days old, and the retention was two days at that moment, so every node was rejecting such records. A client without a `User-Agent` [gets a 204 and a header](bugs/N-lokis-rejections-get-a-204.md) for that, and this part of the recorder ignores the header. So it is very likely a counted rejection and no loss. The header was not recorded, so that is not proved.
+- **F2 and V78 are one block of 84 logs, which got a 204 from Loki's route and was not stored.** It was twelve days old, and the retention was two days at that moment, so every node was rejecting such records. A client without a `User-Agent` [gets a 204 and a header](bugs/fixed/WB4-a-bare-client-gets-a-204.md) for that, and this part of the recorder ignores the header. So it is very likely a counted rejection and no loss. The header was not recorded, so that is not proved.
 - **J144: the webhook never heard the end of five rules' `StratumRuleFailed`.** They had fired while a node lacked the bucket, amid kills and pauses of the leader. The cause was not traced.
 - **M7: a retry of 32 bulk documents was rejected as muted, where the judge expected no mute to cover it.** Another mute of that service was in force, and the bucket's clock had jumped. The rejection was counted, and a later retry was stored. The cause was not traced.
 

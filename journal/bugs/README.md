@@ -732,7 +732,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](fixed/N-a-stalled-syslog-message-is-divided.md) | A message of syslog under 256 KiB is divided if its sender stalls | fixed; caused by a fix |
 | [N](fixed/N-counted-syslog-without-a-priority.md) | A counted message of syslog without a priority is joined to those after it | fixed; caused by a fix |
 | [N](fixed/N-few-open-files-admit-few-syslog-senders.md) | A limit of 1,024 open files admits only 64 senders of syslog | fixed; caused by a fix |
-| [KN116](N-lokis-rejections-get-a-204.md) | Loki's shippers are not told of rejected entries | partly fixed; the rest is another program's limit; caused by a fix |
+| [KN116](fixed/WB4-a-bare-client-gets-a-204.md) | Loki's shippers are not told of rejected entries | fixed; caused by a fix |
 | [KN114](N-a-card-number-after-a-point.md) | Masking misses a card number after a number and a point | partly fixed; the rest is undecidable; caused by a fix |
 | [N](fixed/N-a-foreign-document-costs-its-batch.md) | Under a limited key, one document of another service costs a shipper its batch | fixed |
 | [KN115](N-rsyslog-drops-what-a-proxy-refuses.md) | rsyslog drops the lines that a proxy refuses | another program's limit |

@@ -49,6 +49,13 @@ pub fn routes(router: DescribedRouter) -> DescribedRouter {
             loki::handle,
             loki::about,
         )
+        .route(
+            Method::POST,
+            loki::LENIENT_PATH,
+            write,
+            loki::handle,
+            loki::about_lenient,
+        )
 }
 
 /// The size of a record that is sent as this `json`. If that is too much, an escape counts as the bytes that it

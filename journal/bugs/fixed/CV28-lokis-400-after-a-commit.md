@@ -15,4 +15,4 @@ Found by independent testing. Ten lines beside one of 40 days ago were 30 rows a
 
 The outside script failed on 040acfe7, and holds now. The test was not run without the fix.
 
-Other clients [have their 400 again](../N-lokis-rejections-get-a-204.md).
+Other clients [have their 400 again](WB4-a-bare-client-gets-a-204.md).

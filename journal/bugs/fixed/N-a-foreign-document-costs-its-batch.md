@@ -29,4 +29,4 @@ The promise was what caused the loss, so it was changed: a foreign record fails 
 - It holds on every route, with or without an `Idempotency-Key` or `Stratum-Acknowledged`. The first attempt chose by those headers, to keep the old promise for some senders. But a Collector at its defaults sends neither, and loses its batch too. Only `/v1/lines` still refuses a request whole: the follower divides its batch at a 403, and keeps the forbidden lines.
 - The fault checker now demands that exactly the allowed records are stored, once, and that the reply counts exactly the others.
 
-A request with no allowed record still gets a 403, which names the service. While a key may be about to be widened, the request is told to retry, and no record is given up. `winston-loki` learns of the rejection only by [a header](../N-lokis-rejections-get-a-204.md).
+A request with no allowed record still gets a 403, which names the service. While a key may be about to be widened, the request is told to retry, and no record is given up. `winston-loki` learns of the rejection only by [a header](WB4-a-bare-client-gets-a-204.md).

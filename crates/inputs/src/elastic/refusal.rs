@@ -6,7 +6,7 @@ use axum::{Json, body::Body, response::Response};
 use futures::{StreamExt, stream};
 use http::{
     HeaderMap, StatusCode,
-    header::{CONTENT_LENGTH, USER_AGENT},
+    header::{AUTHORIZATION, CONTENT_LENGTH, USER_AGENT},
 };
 use serde_json::json;
 use stratum_http::failure::Failure;
@@ -22,13 +22,17 @@ const FLUSH_TIME: Duration = Duration::from_millis(10);
 pub fn refuse(mut failure: Failure, request: &HeaderMap) -> Response {
     if failure.retryable {
         failure.status = StatusCode::TOO_MANY_REQUESTS;
-        let text = failure.message.clone();
-        return if is_from_rsyslog(request) {
-            let length = [(CONTENT_LENGTH, text.len() + 1)];
-            failure.respond_with((PRODUCT, length, broken_off_after(text)))
-        } else {
-            failure.respond_with((PRODUCT, text))
-        };
+    }
+    // A key may be renewed. A request without one may only ask how to give it.
+    let is_key_refused =
+        failure.status == StatusCode::UNAUTHORIZED && request.contains_key(AUTHORIZATION);
+    let text = failure.message.clone();
+    if (failure.retryable || is_key_refused) && is_from_rsyslog(request) {
+        let length = [(CONTENT_LENGTH, text.len() + 1)];
+        return failure.respond_with((PRODUCT, length, broken_off_after(text)));
+    }
+    if failure.retryable {
+        return failure.respond_with((PRODUCT, text));
     }
     let kind = match failure.status {
         StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => "security_exception",

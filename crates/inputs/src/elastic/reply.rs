@@ -21,7 +21,8 @@ const CHUNKS_HELD: usize = 2;
 
 pub struct Reply {
     items: Vec<Item>,
-    /// Fluent Bit then resends the whole batch, without end. So it gets `errors` only if that could help.
+    /// Fluent Bit then resends the whole batch, without end. So it gets `errors` only if that could help, and
+    /// would store nothing twice.
     resends_on_errors: bool,
     _memory: Reservation,
 }
@@ -63,7 +64,10 @@ impl Reply {
             )
         };
         let mut faults = self.items.iter().filter_map(|it| it.outcome.err());
-        faults.any(|it| !self.resends_on_errors || may_pass(it))
+        match self.resends_on_errors {
+            true => self.items.iter().all(|it| it.outcome.is_err()) && faults.any(may_pass),
+            false => faults.next().is_some(),
+        }
     }
 
     /// The `ack` tells which documents a purge or a rule has kept out. A long body is written as it is sent.

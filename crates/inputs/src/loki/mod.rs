@@ -23,6 +23,9 @@ use super::{
     lines::refuse,
 };
 
+/// A push to this path gets a 204 if any entry is stored. `winston-loki` puts a batch that has failed before its next,
+/// without end, so a 400 would have the other entries stored again and again. It drops the parameters of its URL.
+pub const LENIENT_PATH: &str = "/lenient/loki/api/v1/push";
 /// In a 204: how many entries can never be stored, and why.
 const REJECTED: &str = "stratum-rejected";
 
@@ -35,6 +38,11 @@ pub fn about(it: &mut Operation) {
         )
         .takes::<Map<String, Value>>(json!({ "streams": [] }))
         .gives_nothing();
+}
+
+pub fn about_lenient(it: &mut Operation) {
+    about(it);
+    it.summary("As Loki's push API, but counts rejected entries in `Stratum-Rejected` of a 204");
 }
 
 pub async fn handle(State(node): State<Node>, principal: Principal, request: Request) -> Response {
@@ -56,7 +64,7 @@ pub async fn handle(State(node): State<Node>, principal: Principal, request: Req
         Ok((ack, _)) if ack.rejections().total() == 0 => {
             (StatusCode::NO_CONTENT, ACK).into_response()
         }
-        Ok((ack, true)) if resends_after_a_400(&head.headers) => {
+        Ok((ack, true)) if head.uri.path() == LENIENT_PATH => {
             let rejected = [(REJECTED, ack.rejections().to_string())];
             (StatusCode::NO_CONTENT, ACK, rejected).into_response()
         }
@@ -68,28 +76,10 @@ pub async fn handle(State(node): State<Node>, principal: Principal, request: Req
     }
 }
 
-/// `winston-loki` puts a batch that has failed before its next, without end, so a 400 would have the
-/// other entries stored again and again. It lacks the headers that other clients add, and proxies do not.
-fn resends_after_a_400(request: &HeaderMap) -> bool {
-    !(["user-agent", "accept"].iter()).any(|it| request.contains_key(*it))
-}
-
 /// Protobuf is always in snappy, which some clients say and some do not.
 fn packing(headers: &HeaderMap) -> Result<Packing, Failure> {
     match export::header(headers, "content-encoding") {
         "snappy" => Packing::of_http(&HeaderMap::new()),
         _ => Packing::of_http(headers),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn winston_is_known_behind_a_proxy_that_asks_for_gzip() {
-        let with = |name| HeaderMap::from_iter([(name, http::HeaderValue::from_static("gzip"))]);
-        assert!(resends_after_a_400(&with(http::header::ACCEPT_ENCODING)));
-        assert!(!resends_after_a_400(&with(http::header::USER_AGENT)));
     }
 }

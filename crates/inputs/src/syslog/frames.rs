@@ -17,6 +17,8 @@ pub enum Sequel {
     More,
     Pause,
     End,
+    /// An end that the sender did not choose.
+    CutOff,
 }
 
 /// A message, or a piece of one that is over [`LINE_BYTES_MAX`].
@@ -26,7 +28,7 @@ pub struct Frame {
     pub text: Bytes,
     /// For any piece but the first.
     pub start_of_message: Option<Arc<[u8]>>,
-    /// The stream ended before the length that was given.
+    /// The stream ended before the length that was given, or was cut off within the message.
     pub is_truncated: bool,
 }
 
@@ -40,6 +42,8 @@ pub struct Frames {
     start_of_message: Option<Arc<[u8]>>,
     /// Whether the last message had its length before it. `None` before the first.
     was_counted: Option<bool>,
+    /// Whether the last message ended in a NUL. `None` before the first has ended.
+    was_ended_by_nul: Option<bool>,
 }
 
 impl Frames {
@@ -58,7 +62,7 @@ impl Frames {
         }
         let most = &self.buffer[..self.buffer.len().min(LINE_BYTES_MAX)];
         let end = match self.bytes_left {
-            0 => (1..=most.len()).find(|length| is_end_at(&self.buffer, *length, sequel)),
+            0 => self.end_within(most.len(), sequel),
             length => (length <= most.len()).then_some(length),
         };
         let goes_on = end.is_none() && most.len() == LINE_BYTES_MAX;
@@ -67,7 +71,7 @@ impl Frames {
             None if goes_on => {
                 most.len() - most.utf8_chunks().last().map_or(0, |it| it.invalid().len())
             }
-            None if sequel == Sequel::End && !most.is_empty() => most.len(),
+            None if sequel.is_last() && !most.is_empty() => most.len(),
             None => return None,
         };
         self.was_counted = Some(self.bytes_left > 0);
@@ -78,6 +82,11 @@ impl Frames {
             let start = || text[..length.min(START_BYTES)].into();
             self.start_of_message = Some(start_of_message.clone().unwrap_or_else(start));
         } else {
+            let is_blank = text.trim_ascii().is_empty();
+            if !is_blank {
+                self.was_ended_by_nul =
+                    Some(self.was_counted == Some(false) && text.ends_with(b"\0"));
+            }
             text.truncate(
                 text.strip_suffix(b"\0")
                     .unwrap_or(&text)
@@ -88,8 +97,36 @@ impl Frames {
         Some(Frame {
             text,
             start_of_message,
-            is_truncated: !goes_on && self.bytes_left > 0,
+            is_truncated: !goes_on
+                && (self.bytes_left > 0 || (end.is_none() && sequel == Sequel::CutOff)),
         })
+    }
+
+    /// The length of a message without a count, if it is at most `bytes_max`.
+    ///
+    /// One that ends in a NUL may have line breaks, as a traceback does. So unless the sender has shown that it ends its
+    /// messages with those, a line break ends one only if no NUL does so before the next priority.
+    fn end_within(&self, bytes_max: usize, sequel: Sequel) -> Option<usize> {
+        let bytes = &self.buffer[..];
+        let mut ends = (1..=bytes_max).filter(|it| is_end_at(bytes, *it, sequel));
+        let first = ends.next()?;
+        let has_priority = self.start_of_message.is_some() || begins_with_priority(bytes);
+        if self.was_ended_by_nul == Some(false) || !has_priority {
+            return Some(first);
+        }
+        let is_certain = |it: &usize| bytes[it - 1] == 0 || begins_with_priority(&bytes[*it..]);
+        match [first].into_iter().chain(ends).find(is_certain) {
+            Some(end) if bytes[end - 1] == 0 => Some(end),
+            Some(_) => Some(first),
+            None if self.was_ended_by_nul.is_some() => None,
+            None => (sequel != Sequel::More || bytes_max == LINE_BYTES_MAX).then_some(first),
+        }
+    }
+}
+
+impl Sequel {
+    pub fn is_last(self) -> bool {
+        matches!(self, Self::End | Self::CutOff)
     }
 }
 
@@ -196,6 +233,34 @@ mod tests {
         for read_bytes in 1..=stream.len() {
             let expected = ["<13>a\x007 <13>b", "c<13>d\x005 apples"];
             assert_eq!(messages(stream, read_bytes), expected);
+        }
+    }
+
+    #[test]
+    fn a_message_that_ends_in_a_nul_keeps_its_line_breaks() {
+        let traceback = "<11>failed\nTraceback:\n  File \"a.py\"\n\nKeyError: 7";
+        for sent in [
+            [traceback, "<14>up", traceback],
+            ["<14>up", traceback, "<14>up"],
+        ] {
+            let stream = sent.map(|it| format!("{it}\0")).concat();
+            for read_bytes in 1..=stream.len() {
+                assert_eq!(messages(stream.as_bytes(), read_bytes), sent);
+            }
+        }
+        let lines = ["<11>failed", "Traceback:", "<14>up"];
+        assert_eq!(messages(lines.join("\n").as_bytes(), 1), lines);
+    }
+
+    #[test]
+    fn what_is_left_of_a_sender_that_was_cut_off_is_marked() {
+        for (sequel, marks) in [(Sequel::CutOff, [false, true]), (Sequel::End, [false; 2])] {
+            let mut frames = Frames::default();
+            frames.buffer.extend(b"<14>amount=1250\n<14>amount=12");
+            assert_eq!(
+                [(); 2].map(|()| frames.next(sequel).unwrap().is_truncated),
+                marks
+            );
         }
     }
 

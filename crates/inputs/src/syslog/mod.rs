@@ -228,7 +228,7 @@ impl Syslog {
     async fn read(&self, stream: &mut TcpStream, room: &Room, stop: &CancellationToken) {
         let (mut frames, mut hold) = (Frames::default(), Hold::Nothing);
         let (mut has_paused, mut stopped_at) = (true, None);
-        loop {
+        let end = loop {
             let is_over = has_paused
                 && select! {
                     _ = stream.readable() => false,
@@ -248,13 +248,14 @@ impl Syslog {
             {
                 match timeout(PAUSE, stream.read_buf(&mut frames.buffer)).await {
                     Ok(Ok(1..)) => {}
-                    Ok(Ok(0) | Err(_)) => sequel = Sequel::End,
-                    Err(_) if is_over => sequel = Sequel::End,
+                    Ok(Ok(0)) if !stop.is_cancelled() => sequel = Sequel::End,
+                    Ok(Ok(0) | Err(_)) => sequel = Sequel::CutOff,
+                    Err(_) if is_over => sequel = Sequel::CutOff,
                     Err(_) => sequel = Sequel::Pause,
                 }
             }
-            if sequel == Sequel::End {
-                break;
+            if sequel.is_last() {
+                break sequel;
             }
             stopped_at = stopped_at.or(stop.is_cancelled().then_some(began));
             if stopped_at.is_some_and(|it| it.elapsed() >= CUT_OFF_TIME / 2)
@@ -266,10 +267,10 @@ impl Syslog {
             has_paused = sequel == Sequel::Pause;
             self.store(&mut frames, sequel).await;
             hold = room.leave(hold, &mut frames.buffer).await;
-        }
+        };
         // Before the last write, during which the kernel would accept what nobody reads.
         shutdown(stream.as_raw_fd(), Shutdown::Both).ok();
-        self.store(&mut frames, Sequel::End).await;
+        self.store(&mut frames, end).await;
     }
 
     async fn store(&self, frames: &mut Frames, sequel: Sequel) {

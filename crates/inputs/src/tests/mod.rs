@@ -475,32 +475,39 @@ async fn loki_is_told_of_an_entry_that_is_not_stored() {
     }
 }
 
-/// With the headers of `winston-loki`.
-async fn push_an_expired_entry_and_another() -> Reply {
+/// With no header that could tell one client from another.
+async fn push_an_expired_entry_and_another(route: &str) -> Reply {
     let node = ready_node().await;
     let push = json!({ "streams": [{ "values": [["5", "a"], [now(&node), "b"]] }] });
-    let reply = send(&node, LOKI, &[JSON], push.to_string()).await;
+    let reply = send(&node, route, &[JSON], push.to_string()).await;
     assert_eq!(logs(&node, "body").await, json!([["b"]]));
     reply
 }
 
 #[tokio::test]
+async fn a_bare_client_gets_a_400_that_counts_a_rejected_entry() {
+    let reply = push_an_expired_entry_and_another(LOKI).await;
+    let said = String::from_utf8_lossy(&reply.body);
+    assert!(reply.status == 400 && said.contains("1 older"), "{said}");
+    assert!(!reply.headers.contains_key("stratum-ack"));
+}
+
+#[tokio::test]
 async fn a_client_that_resends_after_a_400_is_told_in_a_header() {
-    let reply = push_an_expired_entry_and_another().await;
+    let reply = push_an_expired_entry_and_another("POST /lenient/loki/api/v1/push").await;
     let said = reply.headers["stratum-rejected"].to_str().unwrap();
     assert!(reply.status == 204 && said.contains("1 older"), "{said}");
 }
 
 #[tokio::test]
-async fn winston_gets_a_204_whose_header_counts_a_rejected_entry() {
-    let reply = push_an_expired_entry_and_another().await;
-    assert_eq!(reply.status, 204);
-    assert!(
-        reply.headers["stratum-rejected"]
-            .to_str()
-            .unwrap()
-            .contains('1')
-    );
+async fn fluent_bit_is_not_made_to_resend_a_batch_of_which_some_is_stored() {
+    let node = ready_node().await;
+    let [stored, ahead] = [0, 2].map(|it| json!({ "@timestamp": stamp(now(&node) + it * DAY) }));
+    let create = json!({ "create": {} });
+    let body = ndjson(&[create.clone(), stored, create, ahead]);
+    let reply = send(&node, "POST /_bulk", &[("user-agent", "Fluent-Bit")], body).await;
+    assert_eq!(statuses(&reply), [201, 400]);
+    assert_eq!(reply.json()["errors"], false);
 }
 
 #[tokio::test]

@@ -18,6 +18,7 @@ fn is_for_writers(path: &str) -> bool {
         "/v1/",
         "/api/v1/lines",
         "/loki/api/v1/push",
+        "/lenient/loki/api/v1/push",
         "/otlp/",
         "/elasticsearch",
         "/_",

@@ -98,6 +98,7 @@ fn duty(method: &str, path: &str) -> Duty {
         ) => Duty::Answers,
         // These examples have no record, and the next are of other services.
         ("post", "/v1/traces" | "/v1/lines" | "/loki/api/v1/push") => Duty::Answers,
+        ("post", "/lenient/loki/api/v1/push") => Duty::Answers,
         (
             _,
             "/v1/logs"

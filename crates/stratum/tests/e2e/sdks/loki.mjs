@@ -7,7 +7,7 @@ import LokiTransport from "winston-loki";
 
 const [host, key, encoding] = process.argv.slice(2);
 const transport = new LokiTransport({
-  host,
+  host: `${host}/lenient`,
   basicAuth: `anyone:${key}`,
   json: encoding === "json",
   labels: { service_name: "shop" },

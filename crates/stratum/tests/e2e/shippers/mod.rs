@@ -27,7 +27,7 @@ struct Rig {
     write_key: String,
     reader: stratum_lab::client::Client,
     start: u64,
-    _keys: KeyFile,
+    keys: KeyFile,
 }
 
 fn beside(name: &str) -> PathBuf {
@@ -70,7 +70,7 @@ impl Rig {
             start: now() / SECOND * SECOND - HOUR,
             bed,
             write_key,
-            _keys: keys,
+            keys,
         }
     }
 
@@ -248,6 +248,25 @@ async fn rsyslog_loses_nothing_that_was_refused() {
     let (bed, folder) = (Bed::single().await, TempDir::new().unwrap());
     let (_rsyslog, input) = start_rsyslog(&folder, bed.client(0).url(), "any").await;
     assert_each_line_outlasts_refusals(bed, input).await;
+}
+
+#[tokio::test]
+async fn rsyslog_keeps_its_lines_while_its_key_is_refused() {
+    let (rig, folder) = (Rig::start().await, TempDir::new().unwrap());
+    let listed = std::fs::read_to_string(rig.keys.path()).unwrap();
+    let key = rig.keys.add("default", "write");
+    let renewed = std::fs::read_to_string(rig.keys.path()).unwrap();
+    std::fs::write(rig.keys.path(), listed).unwrap();
+    let client = rig.bed.client(0).clone().with_key(&key);
+    let status = async || client.post("/_bulk").send().await.unwrap().status();
+    eventually("the key is refused", status, |it| *it == 401).await;
+
+    let (_rsyslog, mut input) = start_rsyslog(&folder, client.url(), &key).await;
+    input.write_all(b"INFO paid\n").await.unwrap();
+    input.flush().await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    std::fs::write(rig.keys.path(), renewed).unwrap();
+    eventually("it is stored", async || rig.count("*").await, |it| *it == 1).await;
 }
 
 #[tokio::test]
