@@ -309,6 +309,10 @@ impl Intake {
     ) -> Result<(), WriteError> {
         let line = stratum_dedup::take_text_of_line(log);
         let (time, verdict) = self.begin_log(origin, log, additions.level)?;
+        // That is the level of its first line. Each frame would count as a further error.
+        if self.identity.leaves_unjoined(log) {
+            (log.severity_number, log.severity_text) = (0, "".into());
+        }
         match sent.filter(|_| self.has_unaltered_ids) {
             Some(sent) => (self.identity).add_altered_log(
                 origin,

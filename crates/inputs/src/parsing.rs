@@ -13,7 +13,7 @@ use http::HeaderMap;
 use stratum_dedup::SentLine;
 use stratum_ingest::{Additions, Intake, Sent, SentLines, Verdict, WriteError, bytes_as_text};
 use stratum_logparse::{
-    Calendar, Message, Record, TimeZone, TraceIds, rename_taken_keys, value_of,
+    Calendar, Message, Record, TimeZone, TraceIds, may_be_one_trace, rename_taken_keys, value_of,
 };
 use stratum_model::{Attributes, Log, MINUTE, Nanos, Origin, UNKNOWN_SERVICE, Value};
 
@@ -115,9 +115,10 @@ pub fn additions<'r>(log: &Log, resource: impl FnOnce() -> &'r Stated) -> Additi
         false if log.trace_id.or(named.trace_id).is_some() => return named,
         false => trace_of_body(&log.body),
     };
+    let is_of_its_trace = may_be_one_trace(log.trace_id.or(named.trace_id), of_body.trace_id);
     Additions {
         trace_id: named.trace_id.or(of_body.trace_id),
-        span_id: named.span_id.or(of_body.span_id),
+        span_id: (named.span_id).or(of_body.span_id.filter(|_| is_of_its_trace)),
         ..of_body
     }
 }

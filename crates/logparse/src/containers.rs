@@ -9,14 +9,18 @@
 //! break out. The parts of stdout and stderr may alternate, so each stream is joined by itself. The
 //! result is the line that the runtime would have written had it not cut: the first part's wrapping
 //! around all the text.
+//!
+//! The kubelet may rotate a file between two parts. The next file's joiner then inherits the [`LastParts`].
 
 use std::borrow::Cow;
 
-use crate::{json::Content, limits::LINE_BYTES_MAX, members::Members};
+use crate::{json::Content, limits::LINE_BYTES_MAX, members::Members, open_logs::HalfLine};
 
 /// Docker cuts only where its buffer is full. A shorter `log` without a line break is a whole line.
 const DOCKER_PART_BYTES: usize = 16 << 10;
 pub const DOCKER_START: &[u8] = br#"{"log":""#;
+/// So much of an unfinished line shows whether it continues a stack trace.
+const HALF_LINE_BYTES: usize = 256;
 const STREAMS: [&str; 2] = ["stdout", "stderr"];
 
 /// One line of a runtime's file: `before`, `text` and `after` together.
@@ -95,7 +99,38 @@ pub fn unwrapped<'l>(line: &'l str, content: &'l Content) -> (Option<&'static st
     }
 }
 
+/// What the program has written of a `piece` that lacks its line break.
+pub fn half_line_of(piece: &[u8]) -> HalfLine {
+    match Part::of_cri(piece) {
+        Some(part) => half_line(Some(STREAMS[part.stream]), part.text),
+        None => half_line(None, piece),
+    }
+}
+
+fn half_line(stream: Option<&'static str>, text: &[u8]) -> HalfLine {
+    let text = String::from_utf8_lossy(&text[..text.len().min(HALF_LINE_BYTES)]).into();
+    HalfLine { stream, text }
+}
+
+/// What Docker's form has between a part's text and its time, such as a shipper's `service`.
+fn origin_in(after: &[u8]) -> &[u8] {
+    &after[..memchr::memmem::rfind(after, br#""time""#).unwrap_or(0)]
+}
+
+/// A line whose parts have been joined.
+pub struct Joined<'l, T> {
+    pub line: Cow<'l, [u8]>,
+    pub tag: T,
+    /// If it began in the file before: how many of its bytes are from there, and their tag.
+    pub seam: Option<(usize, T)>,
+}
+
+/// For each stream, the start of a line of CRI's with which a file ends.
+#[derive(Clone)]
+pub struct LastParts<T>([Option<Unfinished<T>>; 2]);
+
 /// The parts so far of one line.
+#[derive(Clone)]
 struct Unfinished<T> {
     /// The first part's `before`, and all the text.
     line: Vec<u8>,
@@ -103,34 +138,46 @@ struct Unfinished<T> {
     after: Vec<u8>,
     /// The latest part's.
     tag: T,
+    seam: Option<(usize, T)>,
 }
 
 impl<T> Unfinished<T> {
-    fn close(mut self, is_whole: bool) -> (Cow<'static, [u8]>, T) {
+    fn close(mut self, is_whole: bool) -> Joined<'static, T> {
         if is_whole && self.line[..self.before_bytes].ends_with(b" P ") {
             self.line[self.before_bytes - 2] = b'F';
         }
         self.line.extend(self.after);
-        (self.line.into(), self.tag)
+        Joined {
+            line: self.line.into(),
+            tag: self.tag,
+            seam: self.seam,
+        }
     }
 
     /// CRI cuts between any two bytes.
     fn take_half_character(&mut self) -> Vec<u8> {
-        let last = self.line.utf8_chunks().last();
-        let half_bytes = last.map_or(0, |it| it.invalid().len());
-        self.line.split_off(self.line.len() - half_bytes)
+        self.line.split_off(whole_characters(&self.line).len())
     }
+}
+
+/// Without any half of one at their end.
+pub fn whole_characters(bytes: &[u8]) -> &[u8] {
+    let last = bytes.utf8_chunks().last();
+    &bytes[..bytes.len() - last.map_or(0, |it| it.invalid().len())]
 }
 
 /// Joins the parts of lines. A joined line has the tag of its last part.
 pub struct Joiner<T> {
     streams: [Option<Unfinished<T>>; 2],
+    /// The file before still holds them too, and sends them by themselves if nothing comes here.
+    pub inherited: LastParts<T>,
 }
 
 impl<T> Default for Joiner<T> {
     fn default() -> Self {
         Self {
             streams: [None, None],
+            inherited: LastParts([None, None]),
         }
     }
 }
@@ -140,29 +187,49 @@ impl<T> Joiner<T> {
         self.streams.iter().any(Option::is_some)
     }
 
+    pub fn half_lines(&self) -> impl Iterator<Item = HalfLine> {
+        (self.streams.iter().zip(STREAMS)).filter_map(|(held, stream)| {
+            let held = held.as_ref()?;
+            Some(half_line(Some(stream), &held.line[held.before_bytes..]))
+        })
+    }
+
     /// Takes a line without its line break, and returns those that are complete by now. Any line that is no
     /// part comes straight back. One that would pass [`LINE_BYTES_MAX`] comes back as several.
-    pub fn push<'l>(&mut self, line: &'l [u8], tag: T) -> [Option<(Cow<'l, [u8]>, T)>; 2] {
+    pub fn push<'l>(&mut self, line: &'l [u8], tag: T) -> [Option<Joined<'l, T>>; 2] {
         let may_be_dockers = self.is_holding() || line.len() >= DOCKER_PART_BYTES;
         let part = Part::of_cri(line).or_else(|| may_be_dockers.then(|| Part::of_docker(line))?);
+        let inherited =
+            (part.as_ref()).and_then(|it| Some((it.stream, self.inherited.0[it.stream].take()?)));
+        let has_seam = inherited.is_some();
+        if let Some((stream, start)) = inherited {
+            self.streams[stream] = Some(start);
+        }
         let Some(part) = part.filter(|it| !it.is_last || self.streams[it.stream].is_some()) else {
-            return [None, Some((line.into(), tag))];
+            let (line, seam) = (line.into(), None);
+            return [None, Some(Joined { line, tag, seam })];
         };
         let held = &mut self.streams[part.stream];
-        // CRI's text is no JSON, if files of both kinds share a pipe.
+        // Files of both kinds may share a pipe, and several containers an archive.
         let mut full = held.take_if(|it| {
             it.line.len() + part.text.len() > LINE_BYTES_MAX
-                || it.after.is_empty() != part.after.is_empty()
+                || origin_in(&it.after) != origin_in(part.after)
         });
         let half = (full.as_mut().filter(|_| part.after.is_empty()))
             .map_or_else(Vec::new, Unfinished::take_half_character);
         let mut joined = match held.take() {
+            Some(earlier) if has_seam => Unfinished {
+                seam: Some((earlier.line.len(), earlier.tag)),
+                tag,
+                ..earlier
+            },
             Some(earlier) => Unfinished { tag, ..earlier },
             None => Unfinished {
                 line: [part.before, &half].concat(),
                 before_bytes: part.before.len(),
                 after: part.after.to_vec(),
                 tag,
+                seam: None,
             },
         };
         joined.line.extend(part.text);
@@ -174,8 +241,17 @@ impl<T> Joiner<T> {
         ]
     }
 
+    /// A line that spans a whole file would have three tags, and is left out.
+    pub fn last_parts(&self) -> LastParts<T>
+    where
+        T: Clone,
+    {
+        let is_passed_on = |it: &Unfinished<T>| it.after.is_empty() && it.seam.is_none();
+        LastParts(self.streams.clone().map(|it| it.filter(is_passed_on)))
+    }
+
     /// The lines whose last parts have not come.
-    pub fn give_up(&mut self) -> [Option<(Cow<'static, [u8]>, T)>; 2] {
+    pub fn give_up(&mut self) -> [Option<Joined<'static, T>>; 2] {
         (self.streams.each_mut()).map(|held| held.take().map(|it| it.close(false)))
     }
 }
@@ -192,7 +268,7 @@ mod tests {
         }
         all.extend(joiner.give_up());
         let texts = all.into_iter().flatten();
-        Vec::from_iter(texts.map(|(line, tag)| (String::from_utf8(line.into()).unwrap(), tag)))
+        Vec::from_iter(texts.map(|it| (String::from_utf8(it.line.into()).unwrap(), it.tag)))
     }
 
     fn cri(second: u32, rest: &str) -> String {

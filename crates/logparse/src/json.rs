@@ -20,7 +20,7 @@ use super::{
     layout::{Layout, LevelOffer, Needs, Offer, TimeOffer},
     level,
     stamp::{Calendar, Stamp, UNIX, Zone},
-    trace_ids::TraceIds,
+    trace_ids::{TraceIds, may_be_one_trace},
 };
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -120,6 +120,8 @@ const HOSTS: &[&str] = &["host.name", "hostname", "host"];
 const SERVICES: &[&str] = &[
     "service.name", "service", "service_name", "resource.attributes.service.name", "dd.service",
 ];
+/// Beside one of these, `PRIORITY` is the level, whatever a shipper has called the message.
+const JOURNALD_SIGNS: [&str; 4] = ["__CURSOR", "__REALTIME_TIMESTAMP", "_BOOT_ID", "_TRANSPORT"];
 /// Beside one of these, `status` is the level. Elsewhere it is as often an order's or a request's.
 const DATADOG_KEYS: [&str; 6] = [
     "dd.service",
@@ -163,6 +165,8 @@ pub struct Content {
     pub(crate) exact_time: Option<(usize, Nanos)>,
     /// The message is a program's line, as Docker's `log` is.
     pub(crate) wraps_a_line: bool,
+    /// All that the object around such a line says of its writer.
+    pub(crate) wrapper: String,
 }
 
 impl Content {
@@ -172,6 +176,15 @@ impl Content {
             service,
             host,
             ..Self::default()
+        }
+    }
+
+    /// Whose line it is and of which trace, for a line that is stored as text.
+    pub(crate) fn origin(&self) -> Self {
+        Self {
+            trace_id: self.trace_id,
+            span_id: self.span_id,
+            ..Self::of_source(self.service.clone(), self.host.clone())
         }
     }
 
@@ -211,7 +224,8 @@ impl Content {
             own.0[..8] == [0; 8] && inner.trace_id.is_some_and(|it| it.0[8..] == own.0[8..])
         };
         self.trace_id = self.trace_id.filter(|it| !is_short(it)).or(inner.trace_id);
-        self.span_id = self.span_id.or(inner.span_id);
+        let is_of_its_trace = may_be_one_trace(self.trace_id, inner.trace_id);
+        self.span_id = self.span_id.or(inner.span_id.filter(|_| is_of_its_trace));
         let own: HashSet<_> = self.attributes.iter().map(|it| &it.0).collect();
         let new = Vec::from_iter(
             inner
@@ -234,8 +248,8 @@ impl Objects {
     /// `None` unless the line begins an object. One that does not end it is kept as text.
     pub fn read(&mut self, line: &str, calendar: Calendar) -> Option<(Offer, Content)> {
         self.read_whole(line, calendar).or_else(|| {
-            let (offer, _) = self.read_members(Flat::of_start(line)?, calendar);
-            Some((offer, Content::default()))
+            let (offer, content) = self.read_members(Flat::of_start(line)?, calendar);
+            Some((offer, content.origin()))
         })
     }
 
@@ -254,9 +268,11 @@ impl Objects {
             last_stamp.get().1
         };
         let logger = self.logger_of(&flat, stamp_of);
+        let is_journalds = JOURNALD_SIGNS.iter().any(|it| flat.get(it).is_some());
         let names = |role, usual: &'static [&str]| {
             let own = logger.iter().filter(move |it| it.1 == role).map(|it| it.0);
-            own.chain(usual.iter().copied())
+            let of_journald = (role == LEVEL && is_journalds).then_some("PRIORITY");
+            own.chain(usual.iter().copied()).chain(of_journald)
         };
         let time = find(&flat, names(Time, TIMES), |name, value| {
             Some((name, with_nanoseconds(stamp_of(value)?, name, &flat)))
@@ -308,6 +324,10 @@ impl Objects {
         });
         let wraps_a_line =
             level.is_none() && message.as_ref().is_some_and(|it| flat.0[it.0].0 == "log");
+        let wrapper = match wraps_a_line {
+            true => wrapper_of(&flat),
+            false => String::new(),
+        };
 
         let level_text = level.and_then(|(place, level)| {
             let text = flat.0[place].1.as_str()?;
@@ -338,6 +358,7 @@ impl Objects {
             attributes: with_distinct_keys(others.map(|it| it.1).collect()),
             exact_time,
             wraps_a_line,
+            wrapper,
         };
         (offer, content)
     }
@@ -381,6 +402,20 @@ impl Objects {
         self.lines[index] += u64::from(tied().count() == 1);
         LOGGERS[index]
     }
+}
+
+/// The members of an object around a program's line, but for those that differ from line to line.
+fn wrapper_of(flat: &Flat) -> String {
+    let is_of_its_line = |name: &str| {
+        name == "log" || TIMES.contains(&name) || name.contains("time") || name.ends_with("offset")
+    };
+    let members = flat.0.iter().filter(|it| !is_of_its_line(&it.0));
+    let mut wrapper = String::new();
+    for (name, value) in members {
+        let text = (value.as_str()).map_or_else(|| value.to_string().into(), Cow::Borrowed);
+        wrapper.extend([name, "\0", &text, "\0"]);
+    }
+    wrapper
 }
 
 /// The place and the meaning of the first of those members that can be understood.

@@ -81,6 +81,14 @@ impl Offer {
         Some(second_first.or(first).or(second)?.level)
     }
 
+    /// The level that it has if the lines around it are alike.
+    pub fn likely_level(&self) -> Option<Level> {
+        let loose = self.loose_level.filter(|it| it.is_whole);
+        (self.certain_level())
+            .or(self.levels[0].map(|it| it.level))
+            .or(loose.map(|it| it.level))
+    }
+
     /// Of a further piece of a long line.
     pub fn of_continuation() -> Self {
         Self {

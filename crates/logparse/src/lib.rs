@@ -4,7 +4,7 @@
 //!
 //! 1. `containers` joins the lines that Docker or CRI cut.
 //! 2. `line` says what one line offers, by its `json`, or by its `header`, its `pairs` and the `grammars`.
-//! 3. `stack_traces` says which lines join the log before them.
+//! 3. `stack_traces` says which lines join the log before them, which `open_logs` holds meanwhile.
 //! 4. `layout` chooses among the offers of some hundred logs, by what the source has shown.
 //! 5. `order` makes the times of the lines distinct.
 //!
@@ -25,6 +25,7 @@ mod level;
 mod limits;
 mod line;
 mod members;
+mod open_logs;
 mod order;
 mod pairs;
 mod parser;
@@ -44,6 +45,7 @@ mod trace_ids;
 mod zone;
 
 pub use self::{
+    containers::LastParts,
     flat::{rename_taken_keys, scalar as json_scalar},
     json::Content,
     layout::Sequel,
@@ -56,6 +58,6 @@ pub use self::{
     stamp::{Calendar, DateOrder},
     text::{is_control, of_bytes as text_of_bytes},
     time_zone::TimeZone,
-    trace_ids::TraceIds,
+    trace_ids::{TraceIds, may_be_one_trace},
     zone::of_name as zone_of_name,
 };

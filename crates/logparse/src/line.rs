@@ -107,19 +107,27 @@ pub struct Message {
     pub doubtful_time: Option<Nanos>,
     pub level: Option<Level>,
     pub content: Content,
+    /// The keys of those attributes that a document has only in the text of its message.
+    pub keys_of_text: Vec<String>,
 }
 
 impl Message {
-    /// Only what is beyond doubt counts. Of a text over [`LINE_BYTES_MAX`], only the header is read.
+    /// Only what is beyond doubt counts. Of a text over [`LINE_BYTES_MAX`], only the header and the origin are read.
     pub fn read(text: &str, calendar: Calendar) -> Self {
         let start = &text[..text.floor_char_boundary(LINE_BYTES_MAX)];
-        let (offer, content) = LineReader::default().read(start, calendar);
+        // An object may name its service anywhere.
+        let line = if begins_an_object(start.as_bytes()) {
+            text
+        } else {
+            start
+        };
+        let (offer, content) = LineReader::default().read(line, calendar);
         Self::of((
             offer,
             if start == text {
                 content
             } else {
-                Content::default()
+                content.origin()
             },
         ))
     }
@@ -157,7 +165,10 @@ impl Message {
             }
             if document.level.is_none() {
                 document.level = line.level;
+                let own = document.content.attributes.len();
                 document.content.add(line.content);
+                let added = document.content.attributes[own..].iter();
+                document.keys_of_text = added.map(|it| it.0.clone()).collect();
             }
         }
         Some(document)
@@ -188,8 +199,14 @@ impl Message {
                 .map(|it| it.time),
             level: offer.certain_level(),
             content,
+            keys_of_text: Vec::new(),
         }
     }
+}
+
+pub fn begins_an_object(line: &[u8]) -> bool {
+    let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
+    line.trim_ascii_start().starts_with(b"{")
 }
 
 /// A field's value, which is a scalar, as an attribute's.

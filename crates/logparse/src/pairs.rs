@@ -19,12 +19,24 @@ pub fn read(line: &str, offer: &Offer, calendar: Calendar) -> Content {
     content
         .attributes
         .extend(grammars::fields(line).map(|(key, value)| (key.into(), value.into())));
-    if !line.contains('=') {
-        return content;
+    let mut ids = TraceIds::default();
+    if line.contains('=') {
+        add_pairs(line, offer, calendar, &mut content, &mut ids);
     }
+    ids.offer_json_within(line);
+    (content.trace_id, content.span_id) = (ids.trace_id(), ids.span_id());
+    content
+}
+
+fn add_pairs(
+    line: &str,
+    offer: &Offer,
+    calendar: Calendar,
+    content: &mut Content,
+    ids: &mut TraceIds,
+) {
     let plain = line.contains('\x1b').then(|| uncoloured(line));
     let (mut own_time, mut seeks_level) = (offer.time.map(|it| it.time), !offer.has_bare_level);
-    let mut ids = TraceIds::default();
     for (key, value) in stratum_extract::logfmt_fields(plain.as_deref().unwrap_or(line)) {
         // Base64 ends with what looks like a pair without a value.
         let is_a_field = key.len() <= KEY_BYTES_MAX
@@ -50,6 +62,4 @@ pub fn read(line: &str, offer: &Offer, calendar: Calendar) -> Content {
             }
         }
     }
-    (content.trace_id, content.span_id) = (ids.trace_id(), ids.span_id());
-    content
 }

@@ -9,15 +9,15 @@ use chrono::{DateTime, Utc};
 use stratum_model::Nanos;
 
 use crate::{
-    containers::{self, Joiner},
+    containers::{self, Joined, Joiner, LastParts},
     json::Content,
     layout::{Layouts, Offer, Sequel},
     limits::{LINE_BYTES_MAX, RECORD_BYTES_MAX},
-    line::LineReader,
+    line::{LineReader, begins_an_object},
+    open_logs::{HalfLine, HeldLog, OpenLogs, WriterName},
     order::Order,
     record::{FurtherLine, Record},
     repeated_hour,
-    stack_traces::{StackTraces, Verdict},
     stamp::Calendar,
     text,
 };
@@ -28,18 +28,8 @@ const ATTRIBUTE_BYTES: usize = 18;
 const AHEAD_LINES: usize = 512;
 const AHEAD_BYTES: usize = 1 << 20;
 
-/// A stack trace is written at once, so a log need not wait long for one. But a program that has begun one may
-/// be slow, or have its output relayed a line at a time.
-const WAIT: Duration = Duration::from_millis(100);
-const WAIT_FOR_EXPECTED_LINES: Duration = Duration::from_secs(1);
-
-/// The last log, which the next line may join.
-struct OpenLog<T> {
-    offer: Offer,
-    record: Record<T>,
-    /// It is not the rest of a stack trace that was divided.
-    is_whole: bool,
-}
+/// So many pieces of a long line of JSON are searched for its service, time and level.
+const OBJECT_PIECES_MAX: usize = 16;
 
 /// Reads the lines of one source, each in the light of those around it.
 pub struct Parser<T> {
@@ -53,11 +43,15 @@ pub struct Parser<T> {
     /// Lines of one time are put a nanosecond apart. That keeps their order within this source, but mixes
     /// them with those of the next.
     pub spreads_equal_times: bool,
+    /// Where the caller would begin in order to read the next line again. It must not fall.
+    pub bookmark: u64,
     joiner: Joiner<T>,
     reader: LineReader,
-    stack_traces: StackTraces,
-    open: Option<OpenLog<T>>,
-    first_lines: u64,
+    open_logs: OpenLogs<T>,
+    /// The first pieces of a long line of JSON, which wait for its last.
+    object_pieces: Vec<(Vec<u8>, T)>,
+    /// Of the long line whose pieces are being read.
+    origin: Content,
     layouts: Layouts,
     order: Order,
     /// The last piece did not end its line.
@@ -85,9 +79,10 @@ impl<T> Parser<T> {
             spreads_equal_times: true,
             joiner: Joiner::default(),
             reader: LineReader::default(),
-            stack_traces: StackTraces::default(),
-            open: None,
-            first_lines: 0,
+            open_logs: OpenLogs::default(),
+            object_pieces: Vec::new(),
+            origin: Content::default(),
+            bookmark: 0,
             layouts: Layouts::new(age_max, calendar.written),
             order: Order::default(),
             is_within_line: false,
@@ -116,54 +111,72 @@ impl<T> Parser<T> {
         self.line_bytes
     }
 
-    /// Whether a line that a container's runtime or a hole cut waits for its last part. Only [`Sequel::End`]
+    /// Whether a line that a container's runtime, a hole or its length cut waits for its last part. Only [`Sequel::End`]
     /// makes a record of it before that.
     pub fn holds_cut_line(&self) -> bool {
-        self.joiner.is_holding() || self.after_hole.is_some()
+        self.joiner.is_holding() || self.after_hole.is_some() || !self.object_pieces.is_empty()
+    }
+
+    /// For the parser of the file that follows this one.
+    pub fn last_parts(&self) -> LastParts<T>
+    where
+        T: Clone,
+    {
+        self.joiner.last_parts()
+    }
+
+    /// Before the first line of a file, which may be the rest of one of these.
+    pub fn inherit(&mut self, parts: LastParts<T>) {
+        self.joiner.inherited = parts;
     }
 
     /// For a caller who will read the parts again, once the last has been written.
     pub fn forget_cut_line(&mut self) {
         (self.joiner, self.after_hole) = (Joiner::default(), None);
+        self.object_pieces.clear();
     }
 
-    /// If the next line may join the last log: how long a live source should be given to write it. Until
-    /// [`Self::end_log`] or [`Sequel::End`], that log makes no record.
+    /// If the next line may join a log: how long a live source should be given to write it. Until
+    /// [`Self::end_log`] or [`Sequel::End`], that log makes no record, and nor do those after it.
     pub fn wait_for_next_line(&self) -> Option<Duration> {
-        self.open
-            .as_ref()
-            .map(|_| match self.stack_traces.expects_more() {
-                true => WAIT_FOR_EXPECTED_LINES,
-                false => WAIT,
-            })
+        self.open_logs.wait()
     }
 
-    /// Whether that log has begun a stack trace.
-    pub fn holds_stack_trace(&self) -> bool {
-        self.open.is_some() && self.stack_traces.is_within_trace()
+    /// The [`Self::bookmark`] of the first of those logs.
+    pub fn bookmark_of_open_log(&self) -> Option<u64> {
+        self.open_logs.bookmark()
     }
 
-    /// No line joins the last log. If the next would have, it begins one that the others join.
+    /// No line joins the logs so far. If the next would have, it begins one that the others join.
     pub fn end_log(&mut self) {
-        if let Some(OpenLog {
-            offer, mut record, ..
-        }) = self.open.take()
-        {
-            record
-                .body
-                .truncate(record.body.trim_end_matches('\n').len());
+        self.end_logs_but(&[]);
+    }
+
+    /// As [`Self::end_log`], but a stack trace stays open if it is *cut*: a half line of its own writer's would
+    /// continue it. That is a part that a runtime has written, or else the piece that is `unfinished`.
+    pub fn end_uncut_logs(&mut self, unfinished: Option<&[u8]>) {
+        self.end_logs_but(&self.half_lines(unfinished));
+    }
+
+    /// Whether [`Self::end_uncut_logs`] would end any.
+    pub fn holds_uncut_log(&self, unfinished: Option<&[u8]>) -> bool {
+        self.open_logs.has_any_but(&self.half_lines(unfinished))
+    }
+
+    fn half_lines(&self, unfinished: Option<&[u8]>) -> Vec<HalfLine> {
+        let unfinished = unfinished.map(containers::half_line_of);
+        self.joiner.half_lines().chain(unfinished).collect()
+    }
+
+    fn end_logs_but(&mut self, halves: &[HalfLine]) {
+        for HeldLog { offer, record, .. } in self.open_logs.end_but(halves) {
             self.add(offer, record);
         }
     }
 
-    /// For a caller who will read the last log again, once all of it has been written.
+    /// For a caller who will read the open logs again, once all of them have been written.
     pub fn forget_log(&mut self) {
-        self.open = None;
-    }
-
-    /// How many lines have begun a log, and not merely the rest of one.
-    pub fn first_lines(&self) -> u64 {
-        self.first_lines
+        self.open_logs = OpenLogs::default();
     }
 
     /// For a source that can be read twice, before its first line is pushed. It was last `written` then.
@@ -226,11 +239,24 @@ impl<T> Parser<T> {
         let line = piece.strip_suffix(b"\n").unwrap_or(piece);
         let goes_on = mem::replace(&mut self.is_within_line, line.len() == piece.len());
         let line = line.strip_suffix(b"\r").unwrap_or(line);
-        if goes_on || !self.joins_cut_lines {
-            return self.read(line, tag, goes_on);
+        let is_long = self.is_within_line && line.len() > LINE_BYTES_MAX / 2;
+        if !self.object_pieces.is_empty() || (is_long && !goes_on && begins_an_object(line)) {
+            self.object_pieces.push((line.to_vec(), tag));
+            if !self.is_within_line || self.object_pieces.len() == OBJECT_PIECES_MAX {
+                self.read_object_pieces();
+            }
+            return;
         }
-        for (line, tag) in self.joiner.push(line, tag).into_iter().flatten() {
-            self.read(&line, tag, false);
+        if goes_on {
+            return self.read_piece(line, tag, Offer::of_continuation());
+        }
+        self.origin = Content::default();
+        if !self.joins_cut_lines {
+            let (line, seam) = (line.into(), None);
+            return self.read(Joined { line, tag, seam });
+        }
+        for line in self.joiner.push(line, tag).into_iter().flatten() {
+            self.read(line);
         }
     }
 
@@ -240,8 +266,9 @@ impl<T> Parser<T> {
             if let Some((start, tag)) = self.after_hole.take() {
                 self.push_text(&start, tag);
             }
-            for (line, tag) in self.joiner.give_up().into_iter().flatten() {
-                self.read(&line, tag, false);
+            self.read_object_pieces();
+            for line in self.joiner.give_up().into_iter().flatten() {
+                self.read(line);
             }
             self.end_log();
         }
@@ -259,78 +286,70 @@ impl<T> Parser<T> {
         mem::replace(&mut self.records, waiting)
     }
 
-    fn read(&mut self, line: &[u8], tag: T, goes_on: bool) {
-        if line.is_empty() || (line.trim_ascii().is_empty() && !goes_on) {
-            return self.read_blank();
+    /// Of a whole line, or of the first piece of a long one.
+    fn read(&mut self, Joined { line, tag, seam }: Joined<T>) {
+        if line.trim_ascii().is_empty() {
+            // It has no tag, since no record ends with it.
+            self.open_logs.join_blank();
+            return self.add_closed_logs();
         }
-        let text = text::of_bytes(line);
-        let (offer, mut content) = match goes_on {
-            true => (Offer::of_continuation(), Content::default()),
-            false => self.reader.read(&text, self.calendar),
-        };
-        if goes_on || !self.joins_stack_traces {
-            self.stack_traces = StackTraces::default();
+        let text = text::of_bytes(&line);
+        let (offer, mut content) = self.reader.read(&text, self.calendar);
+        let record_of = |text, content, tag| with_seam(record_of(text, content, tag), &line, seam);
+        if !self.joins_stack_traces {
+            return self.add_alone(offer, record_of(text, content, tag));
         }
-        let (mut verdict, mut may_continue) = (Verdict::Begins, false);
-        if self.joins_stack_traces && !goes_on {
-            let (stream, written) = containers::unwrapped(&text, &content);
-            verdict = self.stack_traces.judge(stream, written);
-            may_continue = self.stack_traces.is_within_trace() || written.starts_with([' ', '\t']);
-            if let (Verdict::Joins, Some(open)) = (verdict, &mut self.open) {
-                open.record.body.push('\n');
-                if !written.is_empty() {
-                    let (start, time) = (open.record.body.len(), None);
-                    let own_time = stream.and(offer.time).map(|it| it.time);
-                    (open.record.further_lines).push(FurtherLine {
-                        start,
-                        time,
-                        own_time,
-                        tag,
-                    });
-                    open.record.body.push_str(written);
-                    open.offer.has_stack_trace |= open.is_whole;
-                }
-                return;
-            }
+        let wrapper = mem::take(&mut content.wrapper);
+        let (stream, written) = containers::unwrapped(&text, &content);
+        let wrapper = stream.map(|_| wrapper).unwrap_or_default();
+        let judgement = (self.open_logs).judge(WriterName { stream, wrapper }, written, &offer);
+        if judgement.joins {
+            self.open_logs.join(written, Some(tag));
+        } else {
+            let record = Record {
+                may_continue: judgement.may_continue,
+                ..record_of(text, content, tag)
+            };
+            (self.open_logs).begin(judgement, (offer, record), line.len(), self.bookmark);
         }
-        self.end_log();
-        self.first_lines += u64::from(verdict == Verdict::Begins);
-        if bytes_of(content.message.as_ref().unwrap_or(&text), &content) > RECORD_BYTES_MAX {
-            content = Content::default();
+        self.add_closed_logs();
+    }
+
+    /// Each is a record of text, and has the origin that the object names in any of them.
+    fn read_object_pieces(&mut self) {
+        let pieces = mem::take(&mut self.object_pieces);
+        if pieces.is_empty() {
+            return;
         }
-        let (body, line) = match content.take_message() {
-            Some(message) => (message, Some(text)),
-            None => (text, None),
-        };
-        let record = Record {
-            time: None,
-            body,
-            line,
-            content,
-            tag,
-            further_lines: Vec::new(),
-            may_continue,
-        };
-        match self.stack_traces.is_open() {
-            true => {
-                let is_whole = verdict == Verdict::Begins;
-                self.open = Some(OpenLog {
-                    offer,
-                    record,
-                    is_whole,
-                });
-            }
-            false => self.add(offer, record),
+        let line = Vec::from_iter(pieces.iter().flat_map(|it| &it.0).copied());
+        let (offer, content) = self.reader.read(&text::of_bytes(&line), self.calendar);
+        self.origin = content.origin();
+        let mut first = Some(offer);
+        for (piece, tag) in pieces {
+            let offer = first.take().unwrap_or_else(Offer::of_continuation);
+            self.read_piece(&piece, tag, offer);
         }
     }
 
-    /// It has no tag, since no record ends with it.
-    fn read_blank(&mut self) {
-        if self.stack_traces.expects_more() {
-            match (self.stack_traces.judge(None, ""), &mut self.open) {
-                (Verdict::Joins, Some(open)) => open.record.body.push('\n'),
-                _ => self.end_log(),
-            }
+    fn read_piece(&mut self, piece: &[u8], tag: T, offer: Offer) {
+        if !piece.is_empty() {
+            self.add_alone(
+                offer,
+                record_of(text::of_bytes(piece), self.origin.origin(), tag),
+            );
+        }
+    }
+
+    /// Nothing joins it, or any log before it.
+    fn add_alone(&mut self, offer: Offer, record: Record<T>) {
+        self.end_log();
+        self.forget_log();
+        self.add(offer, record);
+    }
+
+    fn add_closed_logs(&mut self) {
+        while let Some(HeldLog { offer, record, .. }) = self.open_logs.pop() {
+            self.add(offer, record);
         }
     }
 
@@ -369,6 +388,39 @@ impl<T> Parser<T> {
             self.settled_bytes += bytes_of(&record.body, content);
         }
     }
+}
+
+fn record_of<T>(text: String, mut content: Content, tag: T) -> Record<T> {
+    if bytes_of(content.message.as_ref().unwrap_or(&text), &content) > RECORD_BYTES_MAX {
+        content = content.origin();
+    }
+    let (body, line) = match content.take_message() {
+        Some(message) => (message, Some(text)),
+        None => (text, None),
+    };
+    Record {
+        time: None,
+        body,
+        line,
+        content,
+        tag,
+        further_lines: Vec::new(),
+        may_continue: false,
+    }
+}
+
+/// Each file's part of a `line` keeps its own tag, as the lines of a stack trace do. No line feed lies between them.
+fn with_seam<T>(mut record: Record<T>, line: &[u8], seam: Option<(usize, T)>) -> Record<T> {
+    if let Some((bytes, tag)) = seam {
+        let first = text::of_bytes(containers::whole_characters(&line[..bytes.min(line.len())]));
+        record.further_lines.push(FurtherLine {
+            start: record.body.floor_char_boundary(first.len()),
+            time: None,
+            own_time: None,
+            tag: mem::replace(&mut record.tag, tag),
+        });
+    }
+    record
 }
 
 /// Of a record as OTLP, roughly.

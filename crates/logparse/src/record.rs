@@ -26,7 +26,7 @@ pub struct Record<T> {
 /// A line of a stack trace, within the record of the line before it.
 #[derive(Debug)]
 pub struct FurtherLine<T> {
-    /// Where its text begins in the body. Line feeds come before that.
+    /// Where its text begins in the body. Line feeds come before that, unless it is the rest of a line from the file before.
     pub start: usize,
     /// That which it would have as a record.
     pub time: Option<Nanos>,

@@ -5,6 +5,8 @@
 //! | a frame, such as `\tat shop.Cart.pay(Cart.java:7)` | any line of text |
 //! | an exception with a package, such as `java.io.IOException: reset` | a line with a clock or a level |
 //! | `Traceback (most recent call last):`, or any other exception | a warning or an error |
+//! | an exception that is named as a level, such as `Error: no room` | an error |
+//! | what heads a stack that shows no failure, such as `Stack (most recent call last):` | any line of text |
 //! | one that is indented or blank, and what a language puts between frames | a stack trace |
 //! | what a dying program prints first, such as `panic: nil` | nothing |
 //!
@@ -14,8 +16,9 @@
 use std::sync::LazyLock;
 
 use regex::bytes::Regex;
+use stratum_model::Level;
 
-use crate::{fields::without_colours, limits::LINE_BYTES_MAX};
+use crate::{fields::without_colours, level, limits::LINE_BYTES_MAX};
 
 /// A level or a clock is sought no further in a line.
 const HEADER_BYTES: usize = 128;
@@ -32,6 +35,7 @@ macro_rules! patterns {
 }
 
 patterns! {
+    /// For a line that states no level.
     SEVERE = r"(?i)\b(?:warn|warning|wrn|err|error|severe|fatal|ftl|crit|critical)\b" | r"^[WEF]\d{4}";
     LOGGED = r"\d:\d\d:\d\d" | r"(?i)\b(?:info|inf|debug|dbg|trace)\b";
     /// Of Java, Node and .NET, and then of Ruby.
@@ -48,6 +52,8 @@ patterns! {
     GO_LINE = r#"^[^\s"(]+(?:\(\*?[^\s"()]+\)[^\s"(]+)?\([^"]*\)$"#
         | r"^[\w./-]+\.[\w.()*]+$"
         | r"^(?:created by |\[signal |runtime stack:|\.\.\.|exit status \d+$)";
+    /// Of Python's `stack_info`, and of a thread in a JVM's dump.
+    DUMP_START = r"^Stack \(most recent call last\):$" | r"^\s+java\.lang\.Thread\.State: ";
     PYTHON_START = r"^Traceback \(most recent call last\):$";
     /// The exception, after its frames.
     PYTHON_END = r"^[A-Za-z_][\w.<>]*(?:: |:?$)";
@@ -62,6 +68,7 @@ patterns! {
     /// Of Java and .NET. The last is the header of .NET's console logger, whose message follows it indented.
     UNCAUGHT = r#"^Exception in thread ""# | r"^Unhandled [eE]xception[.:] " | r"^(?:warn|fail|crit): \S+\[\d+\]$";
     PYTHON_UNCAUGHT = r"^Exception (?:in thread |ignored )";
+    RUBY_UNCAUGHT = r"^\S+:\d+:in [`'].*': .* \([A-Z][\w:]*\)$";
     GO_UNCAUGHT = r"^(?:panic|fatal error): ";
     INDENTED = r"^(?:\t|  )";
     /// A log whose first field is padded.
@@ -84,11 +91,15 @@ enum State {
     Text,
     /// With a clock or a level.
     Logged,
-    /// A warning or an error.
-    Severe,
+    Warning,
+    Error,
     Trace,
+    /// A stack that was printed on purpose.
+    Dump,
     /// Its exception is yet to come.
     Python,
+    /// Python's frames without `Traceback`, as a syntax error and `print_stack` have them.
+    PythonFrames,
     /// Another of Python's tracebacks is to come.
     Chained,
     Go,
@@ -103,12 +114,12 @@ pub enum Verdict {
     Overflows,
 }
 
-/// Judges the lines of one source in turn.
+/// Judges the lines of one writer in turn.
 #[derive(Default)]
 pub struct StackTraces {
     state: State,
-    /// Of a container.
-    stream: Option<&'static str>,
+    /// A line of the current log has shown it to have a stack trace: any that joined, or the first of a crash.
+    has_trace: bool,
     /// Of the current log.
     bytes: usize,
     lines: usize,
@@ -121,23 +132,40 @@ impl StackTraces {
     }
 
     pub fn is_within_trace(&self) -> bool {
-        use State::{Chained, Go, Python, Trace};
-        matches!(self.state, Trace | Python | Chained | Go)
+        use State::*;
+        matches!(
+            self.state,
+            Trace | Dump | Python | PythonFrames | Chained | Go
+        )
+    }
+
+    pub fn has_trace(&self) -> bool {
+        self.has_trace
+    }
+
+    /// Whether the current log's trace makes it an error.
+    pub fn shows_a_failure(&self) -> bool {
+        self.has_trace && self.state != State::Dump
     }
 
     /// Whether it would be no surprise if the next line joined.
     pub fn expects_more(&self) -> bool {
-        self.state == State::Severe || self.is_within_trace()
+        matches!(self.state, State::Warning | State::Error) || self.is_within_trace()
     }
 
-    /// `line` is what the program wrote to that `stream`.
-    pub fn judge(&mut self, stream: Option<&'static str>, line: &str) -> Verdict {
+    /// Whether a line that begins with this `start` seems to be one that joins.
+    pub fn would_continue(&self, start: &str) -> bool {
+        let plain = without_colours(start);
+        self.state_if_joined(plain.trim_end().as_bytes()).is_some()
+    }
+
+    /// `line` is what the program wrote, and states that `level`.
+    pub fn judge(&mut self, line: &str, level: Option<Level>) -> Verdict {
         let plain = without_colours(line);
         let text = plain.trim_end().as_bytes();
-        let next = (stream == self.stream).then(|| self.state_if_joined(text));
         let is_full = self.bytes + line.len() >= LINE_BYTES_MAX || self.lines == LINES_MAX;
-        let (verdict, state) = match next.flatten() {
-            None => (Verdict::Begins, state_after_first(text)),
+        let (verdict, state) = match self.state_if_joined(text) {
+            None => (Verdict::Begins, state_after_first(text, level)),
             Some(state) if is_full => (Verdict::Overflows, state),
             Some(state) => (Verdict::Joins, state),
         };
@@ -145,7 +173,11 @@ impl StackTraces {
             Verdict::Joins => (self.bytes + 1 + line.len(), self.lines + 1),
             _ => (line.len(), 1),
         };
-        (self.state, self.stream) = (state, stream);
+        self.state = state;
+        self.has_trace = match verdict {
+            Verdict::Begins => self.is_within_trace() && begins_a_crash(text),
+            _ => self.has_trace || !text.is_empty(),
+        };
         verdict
     }
 
@@ -155,17 +187,37 @@ impl StackTraces {
         match self.state {
             Closed => None,
             state if text.is_empty() => self.expects_more().then_some(state),
-            state @ (Python | Go) if is_indented() => Some(state),
+            state @ (Dump | Python | PythonFrames | Go) if is_indented() => Some(state),
             _ if let Some(state) = state_after_frame(text) => Some(state),
-            Python if PYTHON_END.is_match(text) => Some(Trace),
+            Warning | PythonFrames if begins_with_level(text) => None,
+            Python | PythonFrames if PYTHON_END.is_match(text) => Some(Trace),
             Go if GO_LINE.is_match(text) => Some(Go),
             Trace if is_indented() || TRACE_LINE.is_match(text) => Some(Trace),
             Trace if PYTHON_CHAIN.is_match(text) => Some(Chained),
-            Severe | Chained => state_after_exception(text),
+            Warning | Error | Chained => state_after_exception(text),
             Logged => QUALIFIED_EXCEPTION.is_match(text).then_some(Trace),
-            Text | Trace | Python | Go => None,
+            Text | Trace | Dump | Python | PythonFrames | Go => None,
         }
     }
+}
+
+/// Whether a `line` that is neither a frame nor indented could belong to the stack trace of any language.
+pub fn may_follow_frames(line: &str) -> bool {
+    let plain = without_colours(line);
+    let text = plain.trim_end().as_bytes();
+    let forms = [&*PYTHON_END, &PYTHON_CHAIN, &GO_LINE, &TRACE_LINE];
+    text.is_empty() || forms.iter().any(|it| it.is_match(text))
+}
+
+/// Such a line is an error even if its frames come later, or in the next file.
+fn begins_a_crash(text: &[u8]) -> bool {
+    ([&*UNCAUGHT, &PYTHON_START, &RUBY_UNCAUGHT].iter()).any(|it| it.is_match(text))
+}
+
+/// As `Error: no room` does.
+fn begins_with_level(text: &[u8]) -> bool {
+    let word = text.split(|it| b": ".contains(it)).next();
+    (word.and_then(|it| level::of_plain_word(str::from_utf8(it).ok()?))).is_some()
 }
 
 fn first_match<const N: usize>(text: &[u8], rules: [(&Regex, State); N]) -> Option<State> {
@@ -173,10 +225,15 @@ fn first_match<const N: usize>(text: &[u8], rules: [(&Regex, State); N]) -> Opti
 }
 
 fn state_after_frame(text: &[u8]) -> Option<State> {
-    use State::{Go, Python, Trace};
+    use State::{Dump, Go, PythonFrames, Trace};
     first_match(
         text,
-        [(&FRAME, Trace), (&PYTHON_FRAME, Python), (&GO_FRAME, Go)],
+        [
+            (&FRAME, Trace),
+            (&PYTHON_FRAME, PythonFrames),
+            (&GO_FRAME, Go),
+            (&DUMP_START, Dump),
+        ],
     )
 }
 
@@ -192,7 +249,7 @@ fn state_after_exception(text: &[u8]) -> Option<State> {
     )
 }
 
-fn state_after_first(text: &[u8]) -> State {
+fn state_after_first(text: &[u8], level: Option<Level>) -> State {
     use State::*;
     if text.starts_with(b"{") {
         return Closed;
@@ -203,9 +260,15 @@ fn state_after_first(text: &[u8]) -> State {
         (&GO_UNCAUGHT, Go),
     ];
     let header = &text[..text.len().min(HEADER_BYTES)];
+    let stated = level.map(|it| match it {
+        Level::Error | Level::Fatal => Error,
+        Level::Warn => Warning,
+        _ => Logged,
+    });
     (state_after_frame(text))
         .or_else(|| state_after_exception(text))
         .or_else(|| first_match(text, uncaught))
-        .or_else(|| first_match(header, [(&SEVERE, Severe), (&LOGGED, Logged)]))
+        .or(stated)
+        .or_else(|| first_match(header, [(&SEVERE, Warning), (&LOGGED, Logged)]))
         .unwrap_or(Text)
 }

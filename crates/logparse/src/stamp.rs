@@ -183,7 +183,7 @@ impl Calendar {
             if form.ends_with('Y') && !ends_a_word(parts.rest) {
                 return None;
             }
-            if form.ends_with(['t', 'u', 'p', 'c', 'h']) {
+            if form.ends_with(['t', 'u', 'p', 'c', 'h']) || *form == CTIME {
                 parts.read_zone(self.zone, parts.year.is_some());
             }
             let instants = self.instants(&parts, parts.zone.unwrap_or(self.zone));
@@ -332,14 +332,11 @@ impl Parts<'_> {
             .rest
             .strip_prefix([' ', '\u{202f}'])
             .unwrap_or(self.rest);
-        if may_be_words
-            && let Some((half @ ("AM" | "am" | "PM" | "pm"), rest)) = word.split_at_checked(2)
-            && zone::is_end(rest)
-        {
+        if let Some((is_afternoon, rest)) = half_of_day(word).filter(|_| may_be_words) {
             self.rest = rest;
-            self.clock[0] = match (self.clock[0], half) {
-                (12, "AM" | "am") => 0,
-                (hour @ 1..12, "PM" | "pm") => hour + 12,
+            self.clock[0] = match (self.clock[0], is_afternoon) {
+                (12, false) => 0,
+                (hour @ 1..12, true) => hour + 12,
                 (hour, _) => hour,
             };
         }
@@ -354,6 +351,19 @@ impl Parts<'_> {
             self.has_ambiguous_zone = stated.zone.is_none();
         }
     }
+}
+
+/// Whether the `text` begins with `PM` and not `AM`, and what follows that.
+fn half_of_day(text: &str) -> Option<(bool, &str)> {
+    let (is_afternoon, spellings) = match text.as_bytes().first()? {
+        b'A' => (false, ["AM", "A.M.", "A. M."]),
+        b'a' => (false, ["am", "a.m.", "a. m."]),
+        b'P' => (true, ["PM", "P.M.", "P. M."]),
+        b'p' => (true, ["pm", "p.m.", "p. m."]),
+        _ => return None,
+    };
+    let rest = spellings.iter().find_map(|it| text.strip_prefix(it))?;
+    zone::is_end(rest).then_some((is_afternoon, rest))
 }
 
 /// Whether `rest` goes on with nothing that the name or the address of a host could.

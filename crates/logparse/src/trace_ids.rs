@@ -3,11 +3,12 @@
 //! A name counts in any case, with or without `_`, `-` and `.`, and at any depth, as in Log4j's
 //! `contextMap.trace_id`. A member within one that speaks of a parent or a link names another trace.
 //! Of several ids a whole one wins, then one under a column's own name, then one that is not nested, and then the first.
+//! A span that is named with or beside another trace than the winner does not count.
 
 use std::sync::LazyLock;
 
 use regex::Regex;
-use serde_json::Value as Json;
+use serde_json::{Value as Json, value::RawValue};
 use stratum_model::{SpanId, TraceId, Value};
 
 use crate::{fields::without_colours, flat::Flat, limits::LINE_BYTES_MAX};
@@ -15,8 +16,12 @@ use crate::{fields::without_colours, flat::Flat, limits::LINE_BYTES_MAX};
 /// Tempo and Jaeger's libraries leave out leading zeros. Anything shorter than this is a program's own counter:
 /// a random id of 64 bits is so only once in a million times.
 const DIGITS_MIN: usize = 12;
-/// Of a map within a map.
-const DEPTH_MAX: usize = 4;
+/// No more ids of either kind are compared with each other.
+const CANDIDATES_MAX: usize = 32;
+/// So many braces of a text are tried as the start of an object.
+const BRACES_MAX: usize = 4;
+/// No name is so long, and a key is repeated for each member within it.
+const KEY_BYTES_MAX: usize = 256;
 
 /// A field of one of these names that says no more than the column is not kept beside it.
 const TRACE_COLUMN: [&str; 4] = ["trace_id", "traceId", "traceID", "trace.id"];
@@ -64,7 +69,23 @@ type Rank = [bool; 3];
 #[derive(Default)]
 pub struct TraceIds {
     trace: Option<(Rank, TraceId)>,
-    span: Option<(Rank, SpanId)>,
+    /// Each trace that was named by itself, with the keys of the objects around it.
+    traces: Vec<(String, TraceId)>,
+    spans: Vec<OfferedSpan>,
+}
+
+struct OfferedSpan {
+    rank: Rank,
+    id: SpanId,
+    parents: String,
+    /// If one value names both.
+    trace: Option<TraceId>,
+}
+
+/// Unless both are known and differ. Some programs write only the last 64 bits.
+pub fn may_be_one_trace(one: Option<TraceId>, other: Option<TraceId>) -> bool {
+    one.zip(other)
+        .is_none_or(|(one, other)| one.0[8..] == other.0[8..])
 }
 
 impl TraceIds {
@@ -73,10 +94,17 @@ impl TraceIds {
     }
 
     pub fn span_id(&self) -> Option<SpanId> {
-        self.span.map(|it| it.1)
+        let is_of_its_trace = |span: &&OfferedSpan| {
+            let beside = self.traces.iter().find(|it| it.0 == span.parents);
+            may_be_one_trace(self.trace_id(), span.trace.or(beside.map(|it| it.1)))
+        };
+        let spans = self.spans.iter().filter(is_of_its_trace);
+        Some(spans.rev().max_by_key(|it| it.rank)?.id)
     }
 
     pub(crate) fn offer(&mut self, key: &str, value: &str) {
+        // As Python writes a text.
+        let value = value.trim_matches('\'');
         if !(DIGITS_MIN..=256).contains(&value.len()) {
             return;
         }
@@ -87,37 +115,67 @@ impl TraceIds {
         let [trace, span] = spelling(value).unwrap_or_default();
         let is_own_name = TRACE_COLUMN.contains(&key) || SPAN_COLUMN.contains(&key);
         let rank = |is_whole| [is_whole, is_own_name, parents.is_empty()];
-        if let Some(digits) = trace {
-            let id = TraceId::from_hex(&format!("{digits:0>32}"));
-            keep_better(&mut self.trace, rank(digits.len() > 16), id);
+        let trace_id = (trace.as_ref()).and_then(|it| TraceId::from_hex(&format!("{it:0>32}")));
+        if let Some((digits, id)) = trace.zip(trace_id) {
+            let rank = rank(digits.len() > 16);
+            if self.trace.is_none_or(|it| rank > it.0) {
+                self.trace = Some((rank, id));
+            }
+            if span.is_none() && self.traces.len() < CANDIDATES_MAX {
+                self.traces.push((parents.into(), id));
+            }
         }
-        if let Some(digits) = span {
-            let id = SpanId::from_hex(&format!("{digits:0>16}"));
-            keep_better(&mut self.span, rank(digits.len() == 16), id);
+        if let Some(digits) = span.filter(|_| self.spans.len() < CANDIDATES_MAX)
+            && let Some(id) = SpanId::from_hex(&format!("{digits:0>16}"))
+        {
+            self.spans.push(OfferedSpan {
+                rank: rank(digits.len() == 16),
+                id,
+                parents: parents.into(),
+                trace: trace_id,
+            });
         }
     }
 
+    /// Those of a [`Flat`], in which a list or a deep object is a text.
     pub(crate) fn offer_members(&mut self, members: &[(String, Json)]) {
         for (key, value) in members {
-            match value {
-                Json::String(text) => self.offer(key, text),
-                // Datadog's decimal ids may be numbers.
-                Json::Number(number) if key.starts_with("dd") => {
-                    self.offer(key, &number.to_string())
-                }
-                _ => {}
+            self.offer_json(key, value);
+        }
+        for (key, value) in members {
+            let text = value.as_str().filter(|it| it.starts_with(['[', '{']));
+            if let Some(text) = text.filter(|it| self.trace.is_none() && MENTION.is_match(it))
+                && let Ok(value) = serde_json::from_str(text)
+            {
+                self.offer_json(key, &value);
             }
+        }
+    }
+
+    /// The `value` is at most as deep as `serde_json` reads.
+    fn offer_json(&mut self, key: &str, value: &Json) {
+        match value {
+            Json::String(text) => self.offer(key, text),
+            // Datadog's decimal ids may be numbers.
+            Json::Number(number) if key.starts_with("dd") => self.offer(key, &number.to_string()),
+            Json::Array(items) => items.iter().for_each(|it| self.offer_json(key, it)),
+            Json::Object(members) if key.len() <= KEY_BYTES_MAX => {
+                for (inner, value) in members {
+                    self.offer_json(&format!("{key}.{inner}"), value);
+                }
+            }
+            _ => {}
         }
     }
 
     /// The attributes of an OTLP log, or Loki's metadata.
     pub fn offer_attributes<K: AsRef<str>>(&mut self, attributes: &[(K, Value)]) {
         for (key, value) in attributes {
-            self.offer_value(key.as_ref(), value, 0);
+            self.offer_value(key.as_ref(), value);
         }
     }
 
-    fn offer_value(&mut self, key: &str, value: &Value, depth: usize) {
+    fn offer_value(&mut self, key: &str, value: &Value) {
         match value {
             Value::Text(text) => self.offer(key, text),
             Value::Int(number) if key.starts_with("dd") => self.offer(key, &number.to_string()),
@@ -127,17 +185,17 @@ impl TraceIds {
             Value::Bytes(bytes) if let Some(id) = SpanId::from_bytes(bytes) => {
                 self.offer(key, &id.to_string())
             }
-            // No name is so long, and a key is repeated for each member.
-            Value::Map(members) if depth < DEPTH_MAX && key.len() <= 256 => {
+            Value::Array(items) => items.iter().for_each(|it| self.offer_value(key, it)),
+            Value::Map(members) if key.len() <= KEY_BYTES_MAX => {
                 for (inner, value) in members {
-                    self.offer_value(&format!("{key}.{inner}"), value, depth + 1);
+                    self.offer_value(&format!("{key}.{inner}"), value);
                 }
             }
             _ => {}
         }
     }
 
-    /// Of a message that is JSON, or has `key=value` pairs.
+    /// Of a message that is JSON, or has `key=value` pairs or JSON within it.
     pub fn offer_text(&mut self, text: &str) {
         if text.len() > LINE_BYTES_MAX || !MENTION.is_match(text) {
             return;
@@ -148,7 +206,30 @@ impl TraceIds {
                 for (key, value) in stratum_extract::logfmt_fields(&without_colours(text)) {
                     self.offer(key, &value);
                 }
+                self.offer_json_within(text);
             }
+        }
+    }
+
+    /// Of the objects among the words of a `text`, as zap's console and winston write them, if no trace is known yet.
+    pub(crate) fn offer_json_within(&mut self, text: &str) {
+        if self.trace.is_some() || !text.contains('{') || !MENTION.is_match(text) {
+            return;
+        }
+        let plain = without_colours(text);
+        let mut rest = &*plain;
+        for _ in 0..BRACES_MAX {
+            let Some(start) = rest.find('{').filter(|_| self.trace.is_none()) else {
+                return;
+            };
+            rest = &rest[start..];
+            let mut values = serde_json::Deserializer::from_str(rest).into_iter::<&RawValue>();
+            let object = values
+                .next()
+                .and_then(Result::ok)
+                .map_or("{", RawValue::get);
+            (Flat::of(object).iter()).for_each(|it| self.offer_members(&it.0));
+            rest = &rest[object.len()..];
         }
     }
 
@@ -157,14 +238,6 @@ impl TraceIds {
         let is_spelt = |id: Option<String>| id.as_deref() == Some(value);
         (TRACE_COLUMN.contains(&key) && is_spelt(self.trace_id().map(|it| it.to_string())))
             || (SPAN_COLUMN.contains(&key) && is_spelt(self.span_id().map(|it| it.to_string())))
-    }
-}
-
-fn keep_better<T>(best: &mut Option<(Rank, T)>, rank: Rank, id: Option<T>) {
-    if let Some(id) = id
-        && best.as_ref().is_none_or(|it| rank > it.0)
-    {
-        *best = Some((rank, id));
     }
 }
 

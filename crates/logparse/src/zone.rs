@@ -62,6 +62,17 @@ pub fn read(
             may_be_a_word: is_apart,
         })
     };
+    // As Windows names it: `(UTC-05:00)`.
+    if let Some(inside) = word
+        .strip_prefix('(')
+        .filter(|it| it.starts_with("UTC") || it.starts_with("GMT"))
+    {
+        let within = read(inside, default, may_be_named, reading)?;
+        return Some(Stated {
+            rest: within.rest.strip_prefix(')')?,
+            ..within
+        });
+    }
     if let Some(rest) = text.strip_prefix(['Z', 'z']).filter(|it| is_end(it)) {
         return stated(0, rest);
     }

@@ -70,12 +70,7 @@ pub fn cut(
             }
             let is_unfinished = lines.left_line.get().is_some() || encoder.holds_cut_line();
             if is_unfinished && (lines.leaves_last_line)() {
-                if encoder.holds_cut_line() {
-                    encoder.forget_cut_line();
-                }
-                if encoder.holds_stack_trace() {
-                    encoder.forget_log();
-                }
+                encoder.leave_what_is_cut(lines.left_line.get().map(Vec::as_slice));
             }
         }
         let mut log_due = encoder.wait_for_next_line().map(|it| last_run_at + it);

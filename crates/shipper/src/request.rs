@@ -10,7 +10,9 @@ use opentelemetry_proto::tonic::{
 };
 use prost::Message;
 use serde_json::Value;
-use stratum_logparse::{Calendar, Content, Parser, RECORD_BYTES_MAX, Record, Sequel, Splitter};
+use stratum_logparse::{
+    Calendar, Content, LastParts, Parser, RECORD_BYTES_MAX, Record, Sequel, Splitter,
+};
 use stratum_model::Nanos;
 
 use super::{
@@ -35,8 +37,6 @@ pub struct Encoder {
     pub sends_unnamed_texts: bool,
     /// So many lines may have been sent by a release that read `[]` as text.
     pub earlier_lines: u64,
-    /// So many lines come before the last that began a log while nothing else was held.
-    lines_before_log: u64,
     calendar: Calendar,
     splitter: Splitter<Option<Uid>>,
     parser: Parser<Option<Uid>>,
@@ -69,7 +69,6 @@ impl Encoder {
             file_name: None,
             sends_unnamed_texts: false,
             earlier_lines: 0,
-            lines_before_log: 0,
             calendar,
             splitter: Splitter::default(),
             parser: Parser::new(calendar, age_max),
@@ -116,8 +115,20 @@ impl Encoder {
         self.splitter.is_holding() || self.parser.holds_cut_line()
     }
 
-    /// Leaves that line for a later run.
-    pub fn forget_cut_line(&mut self) {
+    /// See [`Parser::last_parts`].
+    pub fn last_parts(&self) -> LastParts<Option<Uid>> {
+        self.parser.last_parts()
+    }
+
+    /// See [`Parser::inherit`].
+    pub fn inherit(&mut self, parts: LastParts<Option<Uid>>) {
+        self.parser.inherit(parts);
+    }
+
+    /// Leaves for a later run that line, and any stack trace which it or the `unfinished` piece would continue.
+    pub fn leave_what_is_cut(&mut self, unfinished: Option<&[u8]>) {
+        self.parser.end_uncut_logs(unfinished);
+        self.parser.forget_log();
         self.splitter.finish(|_, _| ());
         self.parser.forget_cut_line();
     }
@@ -127,9 +138,9 @@ impl Encoder {
         self.parser.wait_for_next_line()
     }
 
-    /// Whether the last log has begun a stack trace, which the next line may go on with.
-    pub fn holds_stack_trace(&self) -> bool {
-        self.parser.holds_stack_trace()
+    /// See [`Parser::holds_uncut_log`].
+    pub fn holds_uncut_log(&self, unfinished: Option<&[u8]>) -> bool {
+        self.parser.holds_uncut_log(unfinished)
     }
 
     /// See [`Parser::end_log`].
@@ -137,9 +148,9 @@ impl Encoder {
         self.parser.end_log();
     }
 
-    /// Leaves the last log for a later run.
-    pub fn forget_log(&mut self) {
-        self.parser.forget_log();
+    /// See [`Parser::end_uncut_logs`].
+    pub fn end_uncut_logs(&mut self, unfinished: Option<&[u8]>) {
+        self.parser.end_uncut_logs(unfinished);
     }
 
     /// Of a file, so far.
@@ -149,10 +160,10 @@ impl Encoder {
 
     /// At least so many lines are in closed requests, with no log partly so.
     pub fn closed_lines(&self) -> u64 {
-        match self.holds_cut_line() || self.wait_for_next_line().is_some() {
+        let of_cut_line = self.holds_cut_line().then_some(self.parser.bookmark);
+        match self.parser.bookmark_of_open_log().or(of_cut_line) {
             _ if self.records() > 0 => 0,
-            true => self.lines_before_log,
-            false => self.lines(),
+            bookmark => bookmark.unwrap_or(self.lines()),
         }
     }
 
@@ -175,8 +186,9 @@ impl Encoder {
         self.parser.joins_cut_lines =
             !(self.uids.as_ref()).is_some_and(Uids::may_have_been_sent_earlier);
         self.prepare_for(piece);
-        let (lines, first_lines) = (self.lines(), self.parser.first_lines());
-        let held_nothing = !self.holds_cut_line();
+        if !self.holds_cut_line() {
+            self.parser.bookmark = self.lines();
+        }
         let mut parse = |text: &[u8], uid| self.parser.push(text, uid);
         if start == 0 {
             self.splitter
@@ -184,9 +196,6 @@ impl Encoder {
         } else {
             self.splitter.finish(&mut parse);
             parse(&piece[start..], uids_in(piece, &mut self.uids)(None));
-        }
-        if held_nothing && self.parser.first_lines() > first_lines {
-            self.lines_before_log = lines;
         }
     }
 

@@ -117,6 +117,11 @@ impl Aliases {
 }
 
 impl IdentityBuilder {
+    /// Whether the `log` continues a line, in a store that joins none.
+    pub fn leaves_unjoined(&self, log: &Log) -> bool {
+        !self.identity.has_links && Line::of(log).is_some_and(|it| it.line_feeds.is_some())
+    }
+
     pub(super) fn add_line(
         &mut self,
         origin: &Origin,

@@ -222,19 +222,23 @@ fn store(
         return Ok(Err(Fault::Rejected(Rejection::TooLarge)));
     }
     let text = String::from_utf8_lossy(document.trim_ascii());
-    let Some(message) = read_document(&text) else {
+    let Some(mut message) = read_document(&text) else {
         writer.intake().reject(Rejection::Unreadable);
         return Ok(Err(Fault::IsNoObject));
     };
     let time = stated_time(&text);
-    let is_collectors = (message.content.attributes.iter()).any(|it| it.0 == "data_stream.dataset");
+    let keys_of_text = std::mem::take(&mut message.keys_of_text);
+    let is_collectors = member_of(&message.content, "data_stream.dataset", &keys_of_text).is_some();
     let true_time = is_collectors.then(|| collectors_time(&text)).flatten();
     let mut record = message.into_record(&text, true_time.or(time));
     let content = &mut record.content;
     if is_collectors {
         unwrap_opentelemetry(content);
     }
-    let service = service_of(content, index);
+    let own_service = service_of(content, index, &keys_of_text);
+    content.service = content.service.take().or(own_service);
+    // Release 0.4 let the text name it, and may have stored or purged this document there.
+    let service = service_of(content, index, &[]);
     let line = SentLine {
         digest: Some(SentLine::digest_of([
             index.as_bytes(),
@@ -270,8 +274,7 @@ fn store(
 /// A time without a zone is in that of `event.timezone`, as in Elastic's schema, or else in UTC.
 fn read_document(text: &str) -> Option<Message> {
     let mut message = Message::read_document(text, IN_UTC)?;
-    let member = (message.content.attributes.iter()).find(|it| it.0 == "event.timezone");
-    let name = member.and_then(|it| it.1.as_str());
+    let name = member_of(&message.content, "event.timezone", &message.keys_of_text);
     match name.and_then(|it| it.parse().ok().or_else(|| zone_of_name(it))) {
         Some(zone) if zone != IN_UTC.zone => {
             Message::read_document(text, Calendar { zone, ..IN_UTC })
@@ -334,9 +337,15 @@ fn unwrap_opentelemetry(content: &mut Content) {
     }
 }
 
+/// One that the shipper wrote. What the program wrote has the `keys_of_text`, and says nothing of where it came from.
+fn member_of<'c>(content: &'c Content, key: &str, keys_of_text: &[String]) -> Option<&'c str> {
+    let (_, value) = content.attributes.iter().find(|it| it.0 == key)?;
+    (value.as_str()).filter(|_| keys_of_text.iter().all(|it| it != key))
+}
+
 /// For a document that names none: its pod's program, or its index without a date or a counter.
-fn service_of(content: &Content, index: &str) -> Option<String> {
-    let member = |key| content.attributes.iter().find(|it| it.0 == key)?.1.as_str();
+fn service_of(content: &Content, index: &str, keys_of_text: &[String]) -> Option<String> {
+    let member = |key| member_of(content, key, keys_of_text);
     let (start, _) = index.split_at(
         index
             .trim_end_matches(|it: char| it.is_ascii_digit() || "-._".contains(it))
@@ -368,7 +377,7 @@ mod tests {
             ("2027", "2027"),
         ] {
             assert_eq!(
-                service_of(&Content::default(), index).as_deref(),
+                service_of(&Content::default(), index, &[]).as_deref(),
                 Some(service)
             );
         }

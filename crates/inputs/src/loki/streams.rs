@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use stratum_dedup::SentLine;
 use stratum_ingest::{Intake, Sent, WriteError};
-use stratum_logparse::{Message, TraceIds, rename_taken_keys};
+use stratum_logparse::{Message, TraceIds, may_be_one_trace, rename_taken_keys};
 use stratum_logql::stored::{PUSHED_KEYS, PUSHED_LINE, pushed_keys};
 use stratum_model::{Attributes, Level, Log, Nanos, Rejection, TraceId, Value, attribute};
 
@@ -136,9 +136,13 @@ impl<'i> Streams<'i> {
         content.trace_id = content
             .trace_id
             .or(self.ids.trace_id().filter(|_| trace_id.is_none()));
-        content.span_id = content
+        let is_of_its_trace = |other| may_be_one_trace(trace_id.or(content.trace_id), other);
+        let of_labels = (self.ids.span_id()).filter(|_| is_of_its_trace(self.ids.trace_id()));
+        let foreign_span = (content
             .span_id
-            .or(self.ids.span_id().filter(|_| span_id.is_none()));
+            .take_if(|_| !may_be_one_trace(trace_id, content.trace_id)))
+        .map(|it| it.to_string());
+        content.span_id = content.span_id.or(of_labels.filter(|_| span_id.is_none()));
         for (key, own) in [
             (
                 "service",
@@ -146,7 +150,10 @@ impl<'i> Streams<'i> {
             ),
             ("host", displace(&mut content.host, self.host.clone())),
             ("trace_id", displace(&mut content.trace_id, trace_id)),
-            ("span_id", displace(&mut content.span_id, span_id)),
+            (
+                "span_id",
+                displace(&mut content.span_id, span_id).or(foreign_span),
+            ),
         ] {
             let mut pair = own.map(|it| (key.into(), it.into()));
             rename_taken_keys(pair.as_mut_slice(), |key, _| {

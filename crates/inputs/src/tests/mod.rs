@@ -500,6 +500,26 @@ async fn a_client_that_resends_after_a_400_is_told_in_a_header() {
 }
 
 #[tokio::test]
+async fn the_text_of_a_document_does_not_choose_its_service() {
+    let node = ready_node().await;
+    for log in [
+        "ERROR failed kubernetes.deployment.name=billing",
+        r#"{"kubernetes":{"labels":{"app":"billing"}}}"#,
+    ] {
+        let document = json!({ "log": log, "kubernetes": { "container_name": "deployer" } });
+        let body = ndjson(&[json!({ "create": {} }), document]);
+        assert_eq!(
+            statuses(&send(&node, "POST /_bulk", &[], body).await),
+            [201]
+        );
+    }
+    assert_eq!(
+        logs(&node, "service").await,
+        json!([["deployer"], ["deployer"]])
+    );
+}
+
+#[tokio::test]
 async fn fluent_bit_is_not_made_to_resend_a_batch_of_which_some_is_stored() {
     let node = ready_node().await;
     let [stored, ahead] = [0, 2].map(|it| json!({ "@timestamp": stamp(now(&node) + it * DAY) }));

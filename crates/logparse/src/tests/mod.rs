@@ -1,8 +1,10 @@
 //! What the parser makes of lines. `layouts.txt` has a line of each common logger and server.
 
 mod bytes;
+mod crashes;
 mod doubts;
 mod fields;
+mod long_lines;
 mod mixtures;
 mod objects;
 mod stack_traces;

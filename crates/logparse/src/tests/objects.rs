@@ -125,3 +125,14 @@ fn a_cut_line_waits_through_a_pause_and_is_read_as_a_whole() {
     assert!(logs[0].body == text.trim_end() && logs[1].body == text[..16 << 10]);
     assert_eq!((logs.len(), level(&logs[0])), (2, "ERROR"));
 }
+
+#[test]
+fn journalds_priority_is_the_level_whatever_its_message_is_called() {
+    for priority in ["3", "\"3\""] {
+        let rest = r#""host":"web","message":"closed","timestamp":"2027-01-01T04:00:00Z""#;
+        let signed = format!(r#"{{"PRIORITY":{priority},"_BOOT_ID":"0f3c",{rest}}}"#);
+        assert_eq!(level(&load(&[signed]).0[0]), "ERROR");
+        let other = format!(r#"{{"PRIORITY":{priority},{rest}}}"#);
+        assert_eq!(level(&load(&[other]).0[0]), "");
+    }
+}

@@ -110,3 +110,78 @@ fn to_end_a_log_early_moves_the_end_of_no_other() {
         }
     }
 }
+
+#[test]
+fn a_crash_after_a_pause_is_an_error_and_the_rest_of_a_divided_one_is_not() {
+    let lines = [
+        "WARNING slow",
+        "Traceback (most recent call last):",
+        "  File \"a.py\", line 1",
+        "KeyError: 7",
+    ];
+    for (end, levels) in [(0, ["WARN", "ERROR"]), (1, ["WARN", ""])] {
+        let mut parser = parser_in("+01:00");
+        for (number, line) in lines.iter().enumerate() {
+            parser.push(format!("{line}\n").as_bytes(), ());
+            (number == end).then(|| parser.end_log());
+        }
+        assert_eq!(
+            parser.take(Sequel::End).iter().map(level).collect_vec(),
+            levels
+        );
+    }
+}
+
+#[test]
+fn a_stack_trace_waits_only_with_a_half_line_of_its_own() {
+    let time = "2027-01-01T04:00:00Z";
+    for (prefix, half, waits) in [
+        ("", "\ta", true),
+        ("", "INFO Retrying... ", false),
+        ("stderr F ", "stderr P \ta", true),
+        ("stderr F ", "stdout P \ta", false),
+        ("stderr F ", "stderr P Loading... ", false),
+    ] {
+        let (mut parser, is_cri) = (parser_in("+01:00"), !prefix.is_empty());
+        let start = if is_cri {
+            format!("{time} ")
+        } else {
+            String::new()
+        };
+        for line in ["ERROR failed", "\tat a()"] {
+            parser.push(format!("{start}{prefix}{line}\n").as_bytes(), ());
+        }
+        is_cri.then(|| parser.push(format!("{start}{half}\n").as_bytes(), ()));
+        let unfinished = (!is_cri).then_some(half.as_bytes());
+        assert_eq!(parser.holds_uncut_log(unfinished), !waits, "{half}");
+        parser.end_uncut_logs(unfinished);
+        assert_eq!(parser.take(Sequel::Pause).is_empty(), waits, "{half}");
+    }
+}
+
+#[test]
+fn few_logs_wait_behind_an_open_one_though_the_clock_stands_still() {
+    let mut parser = parser_in("+01:00");
+    parser.push(b"2027-01-01T04:00:00Z stderr F WARN slow\n", ());
+    (0..10_000).for_each(|_| parser.push(b"2027-01-01T04:00:00Z stdout F up\n", ()));
+    assert_eq!(parser.lines(), 10_000);
+}
+
+#[test]
+fn a_crash_is_an_error_though_each_of_its_lines_comes_after_a_pause() {
+    for crash in include_str!("crashes.txt").split("\n=== ").skip(1) {
+        let mut parser = parser_in("+01:00");
+        for line in crash.lines().skip(1) {
+            parser.push(format!("{line}\n").as_bytes(), ());
+            parser.end_log();
+        }
+        let logs = parser.take(Sequel::End);
+        assert!(
+            logs[..2]
+                .iter()
+                .any(|it| ["ERROR", "FATAL"].contains(&level(it))),
+            "{crash}"
+        );
+        assert!(logs[2..].iter().all(|it| level(it).is_empty()), "{crash}");
+    }
+}

@@ -33,6 +33,11 @@ fn the_names_of_common_loggers_are_understood() {
         r#"{"job":{"trace_id":"ab0123456789abcdef0123456789abcd"},"TraceId":"$T","spanid":"$S"}"#,
         "INFO [shop] [trace_id=$T span_id=$S resource.service.name=shop] - paid",
         "INFO [dd.service=shop dd.trace_id=$T dd.span_id=67667974448284343] paid",
+        "INFO\tshop/pay.go:7\tpaid\t{\"trace_id\": \"$T\", \"span_id\": \"$S\"}",
+        r#"info: paid {order} {"order":17} {"trace_id":"$T","span_id":"$S"} in 3 ms"#,
+        r#"{"Message":"paid","Scopes":[{"Id":7},{"SpanId":"$S","TraceId":"$T"}]}"#,
+        r#"{"a":{"b":{"c":{"d":{"e":{"trace_id":"$T","span_id":"$S"}}}}}}"#,
+        "event='paid' trace_id='$T' span_id='$S'",
         "paid trace-id=$T span-id=f067aa0ba902b7",
     ] {
         assert_eq!(
@@ -50,6 +55,7 @@ fn what_names_another_trace_or_none_links_nothing() {
         r#"{"parent":{"span_id":"$S"},"link":{"trace_id":"$T"}}"#,
         r#"{"trace":"$S","span":"123456789012","trace_id":"4711"}"#,
         r#"{"dd.trace_id":"0","dd.span_id":"0","otelTraceID":"00000000000000000000000000000000"}"#,
+        r#"{"links":[{"trace_id":"$T","span_id":"$S"}]}"#,
         "trace_id=$Tff span_id=$T",
     ] {
         assert_eq!(ids_of(line), [None, None], "{line}");
@@ -81,4 +87,17 @@ fn datadogs_fields_are_read_and_any_other_status_is_no_level() {
         ids_of(line)[0],
         Some(format!("{:032x}", 1234567890123456u64))
     );
+}
+
+#[test]
+fn a_log_has_no_span_of_another_trace() {
+    for line in [
+        r#"{"trace_id":"$T","headers":{"traceparent":"00-$O-$S-01"}}"#,
+        r#"{"job":{"trace_id":"$O","span_id":"$S"},"trace_id":"$T"}"#,
+        r#"{"log":"trace_id=$O span_id=$S","stream":"stdout","trace_id":"$T"}"#,
+        "traceparent=00-$O-$S-01 trace_id=$T",
+    ] {
+        let line = line.replace("$O", "ab0123456789abcdef0123456789abcd");
+        assert_eq!(ids_of(&line), [Some(TRACE.into()), None], "{line}");
+    }
 }

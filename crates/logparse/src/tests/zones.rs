@@ -137,3 +137,19 @@ fn a_file_that_begins_in_the_repeated_hour_is_dated_by_what_follows() {
         assert_eq!(found, format!("2026-11-01 {first}"), "{clocks}");
     }
 }
+
+#[test]
+fn the_afternoon_and_an_offset_are_read_however_they_are_spelt() {
+    for line in [
+        "2027-01-01 09:00:00 p.m.",
+        "2027-01-01 09:00:00 p. m.",
+        "2027-01-01 09:00:00 P.M. +01:00",
+        "Fri Jan 01 15:00:00 2027 -0500",
+        "Fri Jan 01 15:00:00 2027 EST",
+        "2027-01-01 15:00:00 (UTC-05:00)",
+        "2027-01-01 20:00:00 (GMT)",
+    ] {
+        check_in("+01:00", &[("20:00:00", line)]);
+    }
+    check_in("+01:00", &[("00:00:00", "2027-01-01 12:00:00 a.m. UTC")]);
+}

@@ -77,6 +77,7 @@ pub struct Uids {
 }
 
 /// The identity of one line.
+#[derive(Clone)]
 pub struct Uid(String);
 
 /// With the length of each part, so that no two lists give the same bytes.

@@ -236,6 +236,17 @@ impl Follower {
             }
             // A file that fills the request comes last in the next.
             tails.rotate_left(1);
+            // Its first line may have begun in the file before.
+            let predecessor = tails.back().and_then(|it| it.predecessor(tails.iter()));
+            if predecessor.is_some_and(|it| it.is_due(is_stopping)) {
+                continue;
+            }
+            let last_parts = predecessor.and_then(Tail::last_parts);
+            let encoder = |tail: &Tail| {
+                let mut encoder = encoder(tail);
+                last_parts.into_iter().for_each(|it| encoder.inherit(it));
+                encoder
+            };
             let tail = tails.back_mut().expect("there are some");
             if tail.is_due(is_stopping) {
                 let (first, timed_at) = (batch.records, tail.known.timed_at);

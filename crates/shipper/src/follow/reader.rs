@@ -19,6 +19,9 @@ use crate::{
 
 /// One call hashes no more, so that a large file does not hold up the others.
 const SKIPPED_BYTES_MAX: u64 = 16 << 20;
+/// A program's buffer may cut a stack trace within a line until its next write. But a killed program makes none, and
+/// its crash must not stay hidden for as long as the half line waits.
+const CUT_TRACE_WAIT: Duration = Duration::from_secs(30);
 
 pub struct Reader {
     encoder: Encoder,
@@ -34,7 +37,7 @@ pub struct Reader {
     /// So many lines are in requests, with no record partly so. A later reader may begin there.
     pub position: u64,
     pub has_failed: bool,
-    /// [`Self::end_log`] has made a log that is yet to be taken.
+    /// [`Self::end_idle_logs`] has made a log that is yet to be taken.
     pub has_ended_log: bool,
     replayed_lines: u64,
     /// The first and the last of those lines' times.
@@ -107,16 +110,32 @@ impl Reader {
         self.unfinished.is_some() || self.encoder.holds_cut_line()
     }
 
-    /// If the next line may join the last log: how long its file should stand still before [`Self::end_log`].
-    /// A stack trace that ends within a line waits with that line instead.
-    pub fn wait_for_next_line(&self) -> Option<Duration> {
-        let waits_with_line = self.ends_within_line() && self.encoder.holds_stack_trace();
-        let is_replaying = self.encoder.lines() < self.position;
-        (self.encoder.wait_for_next_line()).filter(|_| !(waits_with_line || is_replaying))
+    pub fn encoder(&self) -> &Encoder {
+        &self.encoder
     }
 
-    pub fn end_log(&mut self) {
-        self.encoder.end_log();
+    fn is_replaying(&self) -> bool {
+        self.encoder.lines() < self.position
+    }
+
+    /// If the next line may join a log: how long its file should stand still before that is ended.
+    /// A stack trace that ends within one of its own lines waits with that line instead.
+    pub fn wait_for_next_line(&self) -> Option<Duration> {
+        let wait = self.encoder.wait_for_next_line()?;
+        let is_due = self.encoder.holds_uncut_log(self.unfinished.as_deref());
+        (is_due && !self.is_replaying()).then_some(wait)
+    }
+
+    /// Ends the logs that have waited long enough in a file that has been `idle` for so long, or is read for the last time.
+    pub fn end_idle_logs(&mut self, idle: Duration, is_last: bool) {
+        let has_log = self.encoder.wait_for_next_line().is_some() && !self.is_replaying();
+        if has_log && idle >= CUT_TRACE_WAIT {
+            self.encoder.end_log();
+        } else if (self.wait_for_next_line()).is_some_and(|wait| is_last || idle >= wait) {
+            self.encoder.end_uncut_logs(self.unfinished.as_deref());
+        } else {
+            return;
+        }
         self.has_ended_log = true;
     }
 

@@ -13,7 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use stratum_logparse::Sequel;
+use stratum_logparse::{LastParts, Sequel};
 
 use super::{
     listing::Listed,
@@ -22,7 +22,7 @@ use super::{
     reader::{Batch, Reader},
 };
 use crate::{
-    file_identity::{FileObservation, KnownFile, now, written_at},
+    file_identity::{FileObservation, KnownFile, Uid, now, written_at},
     kubelet::Container,
     race,
     request::Encoder,
@@ -182,8 +182,8 @@ impl Tail {
             self.ask_for_writer_at = Some(Instant::now() + LINGER);
             let (source, mut last) = (&self.source, [0]);
             let end = source.length.saturating_sub(1);
-            self.is_abandoned = source.file.read_exact_at(&mut last, end).is_ok()
-                && last != *b"\n"
+            let lacks_break = source.file.read_exact_at(&mut last, end).is_ok() && last != *b"\n";
+            self.is_abandoned = (lacks_break || self.reader.iter().any(Reader::ends_within_line))
                 && !writers::may_have_writer(&source.path, &source.metadata);
         }
     }
@@ -257,6 +257,30 @@ impl Tail {
         })
     }
 
+    /// If this is a container's file whose first line is yet to be read: the generation before it, among `others`.
+    pub fn predecessor<'t>(&self, others: impl Iterator<Item = &'t Self>) -> Option<&'t Self> {
+        (self.container.as_ref()).filter(|_| self.reader.is_none() && self.position == 0)?;
+        let age = |it: &Self| {
+            (
+                it.ask_for_writer_at.is_none(),
+                it.known.seen.written,
+                it.known.id,
+            )
+        };
+        let is_earlier = |it: &&Self| {
+            (&it.known.seen.folder, &it.known.log_name)
+                == (&self.known.seen.folder, &self.known.log_name)
+                && !it.is_succeeded
+                && age(it) < age(self)
+        };
+        others.filter(is_earlier).max_by_key(|it| age(it))
+    }
+
+    /// Of the lines with whose starts it ends.
+    pub fn last_parts(&self) -> Option<LastParts<Option<Uid>>> {
+        Some(self.reader.as_ref()?.encoder().last_parts())
+    }
+
     /// So many `files` are open.
     pub fn share_memory_among(&mut self, files: usize) {
         (self.reader.iter_mut()).for_each(|it| it.share_memory_among(files));
@@ -267,10 +291,8 @@ impl Tail {
         let is_last = is_stopping || self.known.is_emptied || self.is_over(is_stopping);
         if !self.has_lines()
             && let Some(reader) = &mut self.reader
-            && let Some(wait) = reader.wait_for_next_line()
-            && (is_last || self.active_at.elapsed() >= wait)
         {
-            reader.end_log();
+            reader.end_idle_logs(self.active_at.elapsed(), is_last);
         }
     }
 

@@ -29,7 +29,7 @@ const LOGS: u64 = 8;
 const PURGED: [(u64, &str); 2] = [(2, "quokka"), (5, "wombat")];
 
 /// `TIME` is the log's time without a zone, `LATER` and `LAST` are just after that, and `TEXT` its own words.
-const FORMS: [&str; 13] = [
+const FORMS: [&str; 18] = [
     "TIMEZ INFO TEXT",
     "TIME WARN TEXT user=ann",
     "TIMEZ INFO TEXT otelTraceID=4bf92f3577b34da6a3ce929d0e0e4736",
@@ -43,6 +43,11 @@ const FORMS: [&str; 13] = [
     "TIMEZ ERROR failed\nTraceback (most recent call last):\n  File \"cart.py\", line 7, in pay\nValueError: TEXT",
     "TIMEZ stderr F ERROR failed\nLATERZ stderr F java.io.IOException: TEXT\nLASTZ stderr F \tat shop.Cart.pay(Cart.java:7)",
     "TIMEZ stderr F ERROR TEXT\nLATERZ stderr F java.io.IOException: reset",
+    "TIMEZ INFO done error=None\nTraceback (most recent call last):\n  File \"cart.py\", line 7, in pay\nValueError: TEXT",
+    "TIMEZ WARN slow\nError: TEXT",
+    "TIMEZ INFO miss\n  File \"cart.py\", line 7, in pay\nERROR: TEXT",
+    "TIMEZ INFO miss\nStack (most recent call last):\n  File \"TEXT\", line 7, in pay",
+    r#"TIMEZ INFO TEXT {"trace_id":"4bf92f3577b34da6a3ce929d0e0e4736"}"#,
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq)]

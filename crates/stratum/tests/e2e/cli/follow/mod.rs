@@ -2,6 +2,7 @@
 //! and its node are killed. Unless a test says otherwise the lines state no time, so that only what the
 //! follower sees can tell one file from another.
 
+mod crashes;
 mod evidence;
 mod origins;
 mod refusals;
