@@ -55,7 +55,7 @@ With the points for the model they add about 100 lines, and delete no rule. To f
 
 ## What is left
 
-- **Generations without times that begin alike, and are rotated within 2 s of each other,** can be taken for each other, and one is then stored again. The model rotates that fast, so it allows doubles of `ok`, and no loss. With 2.2 s between rotations, none of 2,160 such histories doubled a line. That run is not in the suite, since it mostly sleeps.
-- **A poll lists at most eight times.** If each listing finds a new file and the last one meets the second race, a generation can still be doubled.
+- **Generations without times that begin alike, and are rotated within 2 s of each other,** can be taken for each other, and one is then stored again. The model rotates that fast, so it allows doubles of `ok`, and no loss. With 2.2 s between rotations, none of 2,160 such histories doubled a line. That run is not in the suite, since it mostly sleeps. [A later attempt](bugs/J102-alike-generations-within-2-s.md) to end these failed.
+- **A poll lists at most eight times.** What the last one finds [waits for the next poll](bugs/fixed/KA17-a-race-in-a-polls-last-listing.md).
 - **The run that [lost lines](following.md#measured) stays unexplained.** In it nothing was stored after the sixth step. The model never panicked, hung or lost a distinct line, and its one loss takes a single generation of equal lines. It has no network, no signals and no second process, so a stray SIGKILL is still the likeliest cause.
 - Not modelled: `olddir`, `dateext`, links, a program that writes on in a rotated file, lines cut by a buffer, and a kill between a request and its answer.

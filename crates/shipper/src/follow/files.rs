@@ -31,7 +31,8 @@ use super::{
 use crate::{
     file_identity::{
         self, Context, FileId, FileObservation, KnownFile, LoadState, Transaction, Verdict,
-        name_of, names::originals_first,
+        name_of,
+        names::{self, originals_first},
     },
     race,
     setup::raise_open_files_limit,
@@ -68,6 +69,7 @@ pub struct Files {
     unsaved: Vec<Progress>,
     saved_at: Instant,
     settling: Duration,
+    listings_max: usize,
     has_told_missing_files: bool,
     /// Until the first files are identified: the latest of each log, as the last follower left it.
     expected: Vec<KnownFile>,
@@ -124,6 +126,11 @@ impl Newcomer {
             unsettled_at: None,
             was_empty: None,
         }
+    }
+
+    /// Its name, without all that rotation might have added.
+    fn program(&self) -> String {
+        names::program(names::without_tmp(&name_of(&self.given.log)))
     }
 
     fn stamp(&self) -> Stamp {
@@ -186,6 +193,7 @@ impl Files {
             unsaved: Vec::new(),
             saved_at: Instant::now(),
             settling: SETTLING,
+            listings_max: LISTINGS_MAX,
             has_told_missing_files: false,
             expected,
             warnings: Warnings::default(),
@@ -241,7 +249,7 @@ impl Files {
 
     /// Looks at every file, and identifies the new ones.
     pub fn poll(&mut self) {
-        let listed = self.list();
+        let (listed, changing) = self.list();
         let mut has_any_left = false;
         for tail in self.tails.iter_mut().filter(|it| !it.known.is_emptied) {
             let inode = inode_of(&tail.source.metadata);
@@ -261,7 +269,8 @@ impl Files {
             }
         }
         self.end_idle_logs(false);
-        let due = self.newcomers.iter().filter(|it| it.1.is_due(has_any_left));
+        let is_due = |it: &Newcomer| it.is_due(has_any_left) && !changing.contains(&it.program());
+        let due = self.newcomers.iter().filter(|it| is_due(it.1));
         // So a copy is measured as it was once its original had gone, and is admitted in its place.
         let due =
             due.sorted_by_cached_key(|(_, it)| (originals_first(&name_of(&it.path)), it.listed_at));
@@ -286,10 +295,11 @@ impl Files {
     ///
     /// A listing that races with rotation can find a copy, and miss its original or find that under an old name.
     /// But an original keeps its name from before its copy is made, so the next listing has it right.
-    fn list(&mut self) -> HashMap<Inode, Listed> {
-        let mut listed = HashMap::new();
-        for _ in 0..LISTINGS_MAX {
-            let (open, newcomers) = (self.live_inodes(), self.newcomers.len());
+    /// Also returns the programs of which the last listing still found a new file. Their files wait for the next poll.
+    fn list(&mut self) -> (HashMap<Inode, Listed>, HashSet<String>) {
+        let (mut listed, mut changing) = (HashMap::new(), HashSet::new());
+        for _ in 0..self.listings_max {
+            let open = self.live_inodes();
             let complain = |path: &Path, error: &_| self.complaints.tell(path, error);
             listed = self.patterns.list(|it| open.contains(it), complain);
             for (inode, given) in &listed {
@@ -297,11 +307,13 @@ impl Files {
                     self.complaints.tell(&given.path, &error);
                 }
             }
-            if self.newcomers.len() == newcomers {
+            let new = self.newcomers.iter().filter(|it| !open.contains(it.0));
+            changing = new.map(|it| it.1.program()).collect();
+            if changing.is_empty() {
                 break;
             }
         }
-        listed
+        (listed, changing)
     }
 
     fn hold(&mut self, inode: Inode, given: &Listed, is_open: bool) -> io::Result<()> {

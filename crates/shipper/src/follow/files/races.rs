@@ -200,9 +200,18 @@ fn a_log_that_is_first_seen_beside_its_copy_is_stored_once() {
 
 /// The second rotation falls into a listing, before the `point`.
 fn rotate_within_a_listing(scheme: (Move, Packing), point: &'static str) -> (i64, i64) {
+    rotate_within_one_of(LISTINGS_MAX, scheme, point)
+}
+
+fn rotate_within_one_of(
+    listings: usize,
+    scheme: (Move, Packing),
+    point: &'static str,
+) -> (i64, i64) {
     let mut rig = Rig::new("app.log*", scheme, Text::Seconds);
     rig.write(&[20, 0]);
     rig.poll();
+    rig.follower("limit").listings_max = listings;
     rig.write(&[400]);
     rig.rotate(Logrotate::plan_rotation);
     rig.race_once(point, Logrotate::run_until_unlink);
@@ -219,6 +228,12 @@ fn a_listing_that_finds_a_copy_and_misses_its_original_doubles_nothing() {
 #[test]
 fn a_listing_that_finds_an_archive_and_its_original_under_an_old_name_doubles_nothing() {
     assert_eq!(rotate_within_a_listing(DELAY, "list rotated"), (0, 0));
+}
+
+#[test]
+fn neither_race_doubles_a_line_in_the_last_listing_of_a_poll() {
+    assert_eq!(rotate_within_one_of(1, RENAME_COPY, "stat"), (0, 0));
+    assert_eq!(rotate_within_one_of(1, DELAY, "list rotated"), (0, 0));
 }
 
 #[test]
