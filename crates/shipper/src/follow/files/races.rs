@@ -334,6 +334,26 @@ fn a_later_generation_with_equal_text_does_not_succeed_a_file_whose_archive_is_k
     assert_eq!(rig.finish().0, 0);
 }
 
+#[test]
+#[should_panic(expected = "doubled")]
+fn known_issue_a_generation_that_no_poll_saw_is_taken_for_the_next_which_begins_alike() {
+    let mut rig = Rig::new(
+        "app.log*",
+        (Move::CopyTruncate, Packing::None),
+        Text::Monotone,
+    );
+    for generations in [[3].as_slice(), &[0, 3, 20]] {
+        rig.write(generations);
+        rig.poll();
+        rig.send(false);
+    }
+    rig.write(&[0, 3]);
+    rig.poll();
+    let (lost, doubled) = rig.finish();
+    assert!(lost == 0, "{lost} lines are lost");
+    assert!(doubled == 0, "{doubled} lines are doubled");
+}
+
 /// Says what is wrong, if anything is. Only text without times may be doubled, where rotation changes its inode:
 /// after a kill, or if its generations begin alike, since these are rotated within 2 s of each other.
 fn fault_of(seed: u64) -> Option<String> {
