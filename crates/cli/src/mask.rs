@@ -44,29 +44,59 @@ pub struct Args {
     connection: Connection,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Setting {
     cards: bool,
     keys: Vec<String>,
     patterns: Vec<String>,
 }
 
+impl Setting {
+    fn with(&self, more: &Self) -> Self {
+        let both = |old: &[String], new| old.iter().chain(new).unique().cloned().collect();
+        Self {
+            cards: self.cards || more.cards,
+            keys: both(&self.keys, &more.keys),
+            patterns: both(&self.patterns, &more.patterns),
+        }
+    }
+}
+
+/// Adds `more` to the setting, whatever others add meanwhile. Returns the result.
+async fn add(client: &Client, more: &Setting) -> Result<Setting> {
+    let mut old: Setting = client.get(PATH).await?;
+    loop {
+        let new = old.with(more);
+        let mut change = json!(new);
+        change["replaces"] = json!(old);
+        let Err(failure) = client.put(PATH, &change).await else {
+            return Ok(new);
+        };
+        // It is tried again only after someone else's change has succeeded.
+        match client.get(PATH).await {
+            Ok(current) if current != old => old = current,
+            _ => return Err(failure),
+        }
+    }
+}
+
 pub async fn run(args: Args) -> Result<()> {
     let client = args.connection.open()?;
     let adds = args.cards || !args.keys.is_empty() || !args.patterns.is_empty();
-    let mut setting: Setting = match args.off || args.replace && adds {
-        true => Setting::default(),
-        false => client.get(PATH).await?,
+    let named = Setting {
+        cards: args.cards,
+        keys: args.keys,
+        patterns: args.patterns,
     };
-    if adds || args.off {
-        let with = |old: Vec<String>, new| old.into_iter().chain(new).unique().collect();
-        setting = Setting {
-            cards: setting.cards || args.cards,
-            keys: with(setting.keys, args.keys),
-            patterns: with(setting.patterns, args.patterns),
-        };
+    let setting = if args.off || args.replace && adds {
+        let setting = Setting::default().with(&named);
         client.put(PATH, &json!(setting)).await?;
-    }
+        setting
+    } else if adds {
+        add(&client, &named).await?
+    } else {
+        client.get(PATH).await?
+    };
     let mut out = output::stdout();
     if args.json {
         writeln!(out, "{}", output::inert_json(&json!(setting).to_string()))?;

@@ -48,6 +48,8 @@ pub struct Intake {
     unstamped_logs: Nanos,
     pub(crate) expired: ExpiredOnArrival,
     pub(crate) rules: Arc<TenantRules>,
+    /// The time by which mutes are set and listed. The clock's may be the bucket's, even when that is known to be wrong.
+    pub(crate) now_of_mutes: Nanos,
     /// `None` if nothing is masked.
     pub(crate) mask: Option<Mask>,
     /// Whether the store's level lets an altered record have the ids of what was sent.
@@ -141,6 +143,7 @@ impl Intake {
             unstamped_logs: 0,
             expired: ExpiredOnArrival::default(),
             rules: Arc::default(),
+            now_of_mutes: clock.now,
             mask: None,
             has_unaltered_ids: false,
             is_any_expired_by_rule: false,
@@ -404,7 +407,7 @@ impl Intake {
         level: impl Fn() -> Option<Level>,
     ) -> Verdict {
         let mut mutes = self.rules.mutes.iter().filter(|it| {
-            it.is_in_force(self.clock.now)
+            it.is_in_force(self.now_of_mutes)
                 && stated.is_none_or(|time| it.times.contains(time))
                 && it.covers_level(level())
         });

@@ -1,12 +1,13 @@
 //! Makes one row of the lines of a log, once it is decided which of them are new.
 //!
-//! The row is that of the first new line, with the bodies and the ids of the others added.
+//! The row is that of the first new line, with the bodies and the ids of the others added, and their reasons for masking.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, ops::BitOr};
 
 use bytes::Bytes;
 use stratum_dedup::{FileIds, Join, PartlyStoredLog};
-use stratum_format::{Fixed, Row, Rows};
+use stratum_format::{AttributeMap, Fixed, Row, Rows};
+use stratum_mask::{Kinds, MARK_KEY};
 use stratum_model::Entry;
 
 const MISFIT: &str = "its ids do not fit its rows";
@@ -24,7 +25,7 @@ pub(crate) fn keep(
     let mut kept = kept.unwrap_or_else(|| vec![true; parts.iter().map(Rows::len).sum()]);
     let lines = parts.iter().flat_map(Rows::iter);
     let lines = Vec::from_iter(lines.take_while(|_| !logs.is_empty()));
-    let mut texts = HashMap::new();
+    let (mut texts, mut marks) = (HashMap::new(), HashMap::new());
     for (first, further) in logs {
         let line = |row: u32| lines[row as usize];
         let body = further
@@ -35,6 +36,12 @@ pub(crate) fn keep(
         let body = join(body_of(line(*first)), body);
         let columns = [(Fixed::Body, body), (Fixed::RecordName, name)];
         texts.insert(*first as usize, columns);
+        let of_further = further
+            .iter()
+            .filter_map(|it| masked_kinds(line(it.row)))
+            .reduce(BitOr::bitor);
+        let kinds = of_further.map(|it| it | masked_kinds(line(*first)).unwrap_or_default());
+        marks.extend(kinds.map(|it| (*first as usize, it.names())));
         further.iter().for_each(|it| kept[it.row as usize] = false);
     }
     let mut end = 0;
@@ -43,8 +50,14 @@ pub(crate) fn keep(
         end = rows.end;
         let texts = (rows.clone().filter(|&it| kept[it]).enumerate())
             .filter_map(|(at, row)| Some(texts.remove(&row)?.map(|it| (at, it.0, it.1))));
+        let marks = (rows.clone().filter(|&it| kept[it]).enumerate())
+            .filter_map(|(at, row)| Some((at, marks.remove(&row)?)));
         let kept = &kept[rows];
-        (kept.contains(&true)).then(|| part.select(kept).with_texts(texts.flatten()))
+        (kept.contains(&true)).then(|| {
+            part.select(kept)
+                .with_texts(texts.flatten())
+                .with_attribute(MARK_KEY, marks)
+        })
     };
     parts.iter().filter_map(select).collect()
 }
@@ -118,6 +131,14 @@ fn rest_of_body(mut body: &str, lines: &[(Option<Join>, bool)]) -> Option<String
         kept.extend((!is_repeat).then_some((line_feeds, text)));
     }
     Some(join(kept.pop()?.1, kept.into_iter().rev()))
+}
+
+/// `None` unless something of the `row` was masked.
+fn masked_kinds(row: Row<'_>) -> Option<Kinds> {
+    row.seal()?;
+    let mut attributes = row.attributes(AttributeMap::Attributes);
+    let mark = attributes.find(|it| row.key(AttributeMap::Attributes, it.0) == MARK_KEY)?;
+    Some(Kinds::named(mark.1))
 }
 
 fn body_of(row: Row<'_>) -> &str {

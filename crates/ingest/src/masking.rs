@@ -7,6 +7,7 @@
 //!    tombstones by what was sent (`row_finder`).
 //! 3. The stored row gets a *seal* of that one, which stands for it in later comparisons (`stratum_dedup::Sealer`).
 
+mod maskers;
 mod open_values;
 mod service;
 
@@ -15,45 +16,20 @@ use std::{
     sync::Arc,
 };
 
-use parking_lot::Mutex;
-use stratum_catalog::TenantRules;
 use stratum_dedup::{Fingerprinter, Sealer, StoredRowIds};
 use stratum_format::{Additions, Row, Rows, RowsBuilder, Seal, Tombstone};
 use stratum_logql::stored::{PUSHED_HOST, PUSHED_KEYS, listed_key, pushed_keys};
 use stratum_mask::{Kinds, MARK_KEY, Masker, STARS, Scanner};
-use stratum_model::{Log, Masking, Origin, Signal, Span, Tenant, Value, attribute};
+use stratum_model::{Attributes, Log, Origin, Signal, Span, Value, attribute};
 
-pub(crate) use self::service::stored_names;
+pub(crate) use self::{maskers::Maskers, service::stored_names};
 use self::{
     open_values::{OpenValues, Writer},
     service::mask_origin,
 };
-use crate::{WriteError, row_finder::fingerprint};
+use crate::row_finder::fingerprint;
 
 const HOST_KEY: &str = "host.name";
-
-/// The last masking that each tenant has had, compiled.
-#[derive(Default)]
-pub(crate) struct Maskers(Mutex<HashMap<Tenant, (Masking, Arc<Masker>)>>);
-
-impl Maskers {
-    /// `None` if nothing is masked. It may block for some milliseconds after a change.
-    pub fn of(
-        &self,
-        tenant: &Tenant,
-        rules: &TenantRules,
-    ) -> Result<Option<Arc<Masker>>, WriteError> {
-        if rules.masking.is_off() {
-            return Ok(None);
-        }
-        if let Some((_, masker)) = self.0.lock().get(tenant).filter(|it| it.0 == rules.masking) {
-            return Ok(Some(masker.clone()));
-        }
-        let masker = Arc::new(Masker::new(&rules.masking).map_err(WriteError::unavailable)?);
-        (self.0.lock()).insert(tenant.clone(), (rules.masking.clone(), masker.clone()));
-        Ok(Some(masker))
-    }
-}
 
 /// A record that is about to become a row.
 #[derive(Clone, Copy)]
@@ -75,7 +51,7 @@ impl Record<'_, '_> {
 }
 
 /// The masking of one request.
-pub(crate) struct Mask {
+pub struct Mask {
     masker: Arc<Masker>,
     scanner: Scanner,
     sealer: Sealer,
@@ -101,7 +77,7 @@ pub(crate) struct Unmasked {
 }
 
 impl Mask {
-    pub fn new(masker: Arc<Masker>, sealer: Sealer, signal: Signal) -> Self {
+    pub(crate) fn new(masker: Arc<Masker>, sealer: Sealer, signal: Signal) -> Self {
         Self {
             scanner: masker.scanner(),
             masker,
@@ -116,19 +92,19 @@ impl Mask {
         }
     }
 
-    pub fn masker(&self) -> &Arc<Masker> {
+    pub(crate) fn masker(&self) -> &Arc<Masker> {
         &self.masker
     }
 
     /// That which the rows of an `origin` have.
-    pub fn service_of(&self, origin: &Origin) -> String {
+    pub(crate) fn service_of(&self, origin: &Origin) -> String {
         let masked = mask_origin(&mut self.masker.scanner(), origin, self.sealer);
         RowsBuilder::service_of(masked.as_ref().unwrap_or(origin))
     }
 
     /// Must come first for each `record`. Returns whether its `origin` must be set again, since a parser has taken its
     /// host out of a line in which that is masked, unlike in the last.
-    pub fn changes_host(&mut self, origin: &Origin, record: Record) -> bool {
+    pub(crate) fn changes_host(&mut self, origin: &Origin, record: Record) -> bool {
         let of_host = match (record, attribute(&origin.resource, HOST_KEY)) {
             (Record::Log(log, .., line), Some(Value::Text(host))) => {
                 self.scanner.masks_host(host, log, line)
@@ -139,7 +115,7 @@ impl Mask {
     }
 
     /// For the records that are pushed next. Returns it masked, unless that changes nothing.
-    pub fn set_origin<'a>(&mut self, origin: &Origin<'a>) -> Option<Origin<'a>> {
+    pub(crate) fn set_origin<'a>(&mut self, origin: &Origin<'a>) -> Option<Origin<'a>> {
         let mut masked = mask_origin(&mut self.scanner, origin, self.sealer);
         if self.of_host.is_some() {
             let resource = &mut masked.get_or_insert_with(|| origin.clone()).resource;
@@ -152,8 +128,32 @@ impl Mask {
         masked
     }
 
+    /// A `log` and its `origin` as they would be stored, with the attribute that says why. `None` if nothing is masked.
+    pub fn masked_log<'a>(
+        &mut self,
+        origin: &Origin<'a>,
+        log: &Log<'a>,
+    ) -> Option<(Origin<'a>, Log<'a>)> {
+        let additions = Additions::default();
+        self.changes_host(origin, Record::Log(log, &additions, false, None));
+        let masked_origin = self.set_origin(origin);
+        let masked = self.scan_log(origin, log, &additions, None).map(|it| it.0);
+        (masked_origin.is_some() || masked.is_some()).then(|| {
+            let mut masked = masked.unwrap_or_else(|| log.clone());
+            self.add_mark(&mut masked.attributes);
+            (masked_origin.unwrap_or_else(|| origin.clone()), masked)
+        })
+    }
+
+    /// Adds the attribute that says what has been masked of a record, now or before it was put aside.
+    fn add_mark(&mut self, attributes: &mut Attributes) {
+        let before = attribute(attributes, MARK_KEY).map(|it| Kinds::named(&it.to_text()));
+        let kinds = self.scanner.take_kinds() | self.of_origin | before.unwrap_or_default();
+        attributes.push((MARK_KEY.into(), Value::Text(kinds.names().into())));
+    }
+
     /// A rejected log may have the key of a value in the next.
-    pub fn pass_over(&mut self, origin: &Origin, record: Record) {
+    pub(crate) fn pass_over(&mut self, origin: &Origin, record: Record) {
         if let Record::Log(log, additions, ..) = record {
             self.scan_log(origin, log, additions, None);
             self.scanner.take_kinds();
@@ -183,7 +183,7 @@ impl Mask {
     }
 
     /// Gives the `builder` the row of a `record` from the current `origin`. Returns the length of its body, if it has masked a log.
-    pub fn push(
+    pub(crate) fn push(
         &mut self,
         builder: &mut RowsBuilder,
         origin: &Origin,
@@ -192,10 +192,6 @@ impl Mask {
         let number = self.count;
         self.count += 1;
         let is_origin_masked = self.of_origin != Kinds::default();
-        let mark = |this: &mut Self| {
-            let kinds = this.scanner.take_kinds() | this.of_origin;
-            (MARK_KEY.into(), Value::Text(kinds.names().into()))
-        };
         let mut body_bytes = None;
         match record {
             Record::Log(sent, additions, is_observed, line) => {
@@ -205,7 +201,7 @@ impl Mask {
                     record.push_to(builder);
                     return None;
                 };
-                log.attributes.push(mark(self));
+                self.add_mark(&mut log.attributes);
                 builder.push_parsed_log(&log, &additions, is_observed);
                 if let Value::Text(body) = &log.body {
                     body_bytes = Some(body.len());
@@ -218,7 +214,7 @@ impl Mask {
                     record.push_to(builder);
                     return None;
                 };
-                span.attributes.push(mark(self));
+                self.add_mark(&mut span.attributes);
                 builder.push_span(&span);
             }
         }
@@ -230,12 +226,12 @@ impl Mask {
         body_bytes
     }
 
-    pub fn memory_bytes(&self) -> usize {
+    pub(crate) fn memory_bytes(&self) -> usize {
         self.unmasked.memory_bytes() + size_of_val(&self.numbers[..])
     }
 
     /// `None` if it has masked nothing.
-    pub fn finish(self) -> Option<Unmasked> {
+    pub(crate) fn finish(self) -> Option<Unmasked> {
         (!self.numbers.is_empty()).then(|| Unmasked {
             rows: self.unmasked.finish(),
             numbers: self.numbers.into(),

@@ -85,6 +85,9 @@ impl Replier {
         if answer.stale {
             headers.insert("stratum-stale", HeaderValue::from_static("true"));
         }
+        if !self.muted.is_empty() {
+            headers.insert("stratum-muted", HeaderValue::from_static("true"));
+        }
         Ok(response)
     }
 

@@ -122,6 +122,21 @@ impl Masker {
         })
     }
 
+    /// With what it has learnt of its automata, which grows as it is used.
+    pub fn memory_bytes(&self) -> usize {
+        let of_cache = |it: &(Cache, Seen)| it.0.memory_usage() + Seen::BYTES;
+        let caches = self
+            .caches
+            .lock()
+            .map_or(0, |all| all.iter().map(of_cache).sum());
+        let patterns = self
+            .patterns
+            .iter()
+            .chain(&self.any)
+            .map(Pattern::memory_bytes);
+        size_of::<Self>() + size_of_val(&self.keys[..]) + caches + patterns.sum::<usize>()
+    }
+
     pub fn scanner(self: &Arc<Self>) -> Scanner {
         let used = self.caches.lock().ok().and_then(|mut it| it.pop());
         Scanner {

@@ -10,6 +10,7 @@ use std::{
     borrow::Cow,
     collections::{BTreeSet, HashSet},
     ops::Range,
+    sync::Mutex,
 };
 
 use regex_automata::{
@@ -20,12 +21,15 @@ use regex_automata::{
     },
     meta::{Cache, Regex},
     nfa::thompson::{NFA, WhichCaptures},
+    util::iter::Searcher,
 };
 use regex_syntax::hir::Hir;
 use stratum_kernels::Alphabet;
 
 const TEXT_BYTES_MAX: usize = 512;
 const NFA_BYTES_MAX: usize = 1 << 20;
+/// About what a pattern's tree and alphabet take, if it has a class such as `\w`.
+const OTHER_BYTES: usize = 32 << 10;
 /// A search may cache twice as much.
 const STATE_BYTES_MAX: usize = 4 << 20;
 /// A search that can read so far past a match is taken to have no bound.
@@ -39,6 +43,8 @@ pub struct Pattern {
     regex: Regex,
     alphabet: Option<Alphabet>,
     bytes_min: usize,
+    /// Those of searches that are over. The library would keep one for each thread, and not tell their sizes.
+    caches: Mutex<Vec<Cache>>,
 }
 
 /// The error is a reason.
@@ -76,6 +82,7 @@ impl Pattern {
             tree,
             regex,
             alphabet,
+            caches: Mutex::default(),
         })
     }
 
@@ -94,9 +101,24 @@ impl Pattern {
 
     pub fn for_each_match(&self, text: &[u8], mut visit: impl FnMut(Range<usize>)) {
         let text = self.spell(text);
-        self.regex
-            .find_iter(&*text)
-            .for_each(|it| visit(it.range()));
+        let used = self.caches.lock().ok().and_then(|mut it| it.pop());
+        let mut cache = used.unwrap_or_else(|| self.new_cache());
+        let mut searcher = Searcher::new(Input::new(&text));
+        while let Some(found) = searcher.advance(|it| Ok(self.regex.search_with(&mut cache, it))) {
+            visit(found.range());
+        }
+        if let Ok(mut caches) = self.caches.lock() {
+            caches.push(cache);
+        }
+    }
+
+    /// With the caches that are not in use.
+    pub fn memory_bytes(&self) -> usize {
+        let caches = self
+            .caches
+            .lock()
+            .map_or(0, |all| all.iter().map(Cache::memory_usage).sum());
+        OTHER_BYTES + self.regex.memory_usage() + caches
     }
 
     /// Each character keeps its place.

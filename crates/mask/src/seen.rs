@@ -14,6 +14,8 @@ impl Default for Seen {
 }
 
 impl Seen {
+    pub const BYTES: usize = SLOTS * (1 + TEXT_BYTES_MAX);
+
     /// What `is_match` says of the `text`. It is not asked again about one of which it has lately said no.
     #[inline]
     pub fn unless_known(&mut self, text: &[u8], is_match: impl FnOnce() -> bool) -> bool {

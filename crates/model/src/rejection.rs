@@ -42,7 +42,7 @@ impl Rejection {
             Self::AmongDropped => "older than records that a shorter retention dropped for good",
             Self::Dropped => "sent before, and now older than a retention rule has kept",
             Self::Forbidden => "of a service that the key may not write",
-            Self::Muted => "of a service that is muted",
+            Self::Muted => "of a service that is muted (a retry may be stored already)",
             Self::TooNew => "over a day in the future",
             Self::TooLarge => "over 1 MiB in size",
             Self::InvalidIds => "without valid trace and span ids",

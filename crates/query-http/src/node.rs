@@ -90,7 +90,7 @@ pub struct Queries<E = Engine> {
     runtime: Handle,
 }
 
-/// Logs of this service, at or below this level, were rejected in these times.
+/// Logs of this service, at or below this level, were rejected in these times. Those that were dated ahead have later ones.
 #[derive(Serialize, JsonSchema)]
 pub struct Muted {
     pub service: String,

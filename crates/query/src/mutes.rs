@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use stratum_catalog::{Catalog, Mute, TenantRules};
+use stratum_catalog::{Catalog, Mute, Snapshot, TenantRules};
 use stratum_model::{Level, Signal, Tenant};
 use stratum_plan::{Predicate, ScanRequest};
 
@@ -16,8 +16,9 @@ pub(crate) struct MutesMet {
 
 impl MutesMet {
     /// Comes before a query's scans.
-    pub fn begin(&self, catalog: &Catalog, tenant: &Tenant) {
-        self.rules.get_or_init(|| catalog.last_write_rules(tenant));
+    pub fn begin(&self, catalog: &Catalog, snapshot: &Snapshot, tenant: &Tenant) {
+        self.rules
+            .get_or_init(|| catalog.write_rules_with(snapshot, tenant));
     }
 
     /// Notes those whose logs the `request` could have found.
@@ -25,7 +26,7 @@ impl MutesMet {
         for mute in self.rules.get().iter().flat_map(|it| &it.mutes) {
             let mut levels = Level::ALL.iter().copied().map(Some).chain([None]);
             if request.signal == Signal::Logs
-                && mute.times.overlaps(request.times)
+                && mute.rejected_times().overlaps(request.times)
                 && levels.any(|it| {
                     mute.covers_level(it) && may_pass(&request.predicate, &mute.service, it)
                 })

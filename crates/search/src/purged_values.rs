@@ -37,13 +37,7 @@ impl Search {
 
     /// Whether the `text` quotes all its terms, or all those of one alternative, with a value among them.
     pub fn is_quoted_by(&self, text: &str) -> bool {
-        all_of(self.filters(), &text.to_lowercase(), |_| true) == Some(true)
-    }
-
-    /// The same but for its services and levels. An alert does not name those of the records that raised it.
-    pub fn is_quoted_by_alert(&self, text: &str) -> bool {
-        let is_needed = |it: &Term| !names_a_service_or_level(it);
-        all_of(self.filters(), &text.to_lowercase(), is_needed) == Some(true)
+        all_of(self.filters(), &text.to_lowercase()) == Some(true)
     }
 
     /// Whether the `text` quotes any one of its values.
@@ -141,25 +135,18 @@ pub(crate) fn in_any_text(signal: Signal, term: &Term) -> Predicate {
 }
 
 /// `None` if the `text` does not have all the `parts`, and else whether it has a value among them.
-fn all_of<'a>(
-    mut parts: impl Iterator<Item = &'a Query>,
-    text: &str,
-    is_needed: fn(&Term) -> bool,
-) -> Option<bool> {
-    parts.try_fold(false, |has_value, it| {
-        Some(quoted(it, text, is_needed)? | has_value)
-    })
+fn all_of<'a>(mut parts: impl Iterator<Item = &'a Query>, text: &str) -> Option<bool> {
+    parts.try_fold(false, |has_value, it| Some(quoted(it, text)? | has_value))
 }
 
 /// As [`all_of`]. `service:web`, `password:*` and `-dev` are no values, but a text must have those words too.
 /// Otherwise `service:web env:prod` would erase all that says `prod`.
-fn quoted(query: &Query, text: &str, is_needed: fn(&Term) -> bool) -> Option<bool> {
-    let of_part = |part| quoted(part, text, is_needed);
+fn quoted(query: &Query, text: &str) -> Option<bool> {
+    let of_part = |part| quoted(part, text);
     match query {
-        Query::All(parts) => all_of(parts.iter(), text, is_needed),
+        Query::All(parts) => all_of(parts.iter(), text),
         Query::Any(parts) => parts.iter().filter_map(of_part).max(),
         Query::Not(part) | Query::Related(_, part) => of_part(part).map(|_| false),
-        Query::Term(term) if !is_needed(term) => Some(false),
         Query::Term(term) if !value_of(term).is_empty() => {
             quotes(text, term).then(|| is_value(term))
         }
@@ -300,7 +287,6 @@ mod tests {
             &["ann", "web ann", "error ann"],
             &["web error"],
         );
-        assert!(purge("service:web level:error ann").is_quoted_by_alert("ann"));
         check(
             purge("ann -level:debug"),
             &["ann debug"],

@@ -172,11 +172,12 @@ impl Server {
         // Not sooner: a sender takes an open port for a promise, and only from here is that kept.
         let syslog = self.open_syslog(syslog, &running.catalog, &leaving);
         let (syslog, ()) = futures::try_join!(syslog, async {
-            // `syslog` has been polled, so its port is open by now, unless its key is bad.
-            node.set_opening_ports(false);
             let ready = leaving
                 .run_until_cancelled(running.catalog.ready_or_unusable())
                 .await;
+            // `syslog` waits for the same, and is then polled first. So its port is open, unless its key is bad.
+            tokio::task::yield_now().await;
+            node.set_opening_ports(false);
             if ready.transpose()?.is_some() {
                 store_settings::warn_of_shorter_retention(flags, &running.catalog);
                 tracing::info!("ready");
@@ -232,7 +233,7 @@ impl Server {
         Ok(())
     }
 
-    /// Gives the task that serves it, unless there is no `--syslog`, or the node leaves before its key is good.
+    /// Gives the task that serves it, unless there is no `--syslog`, or the node leaves before its port may open.
     async fn open_syslog(
         &self,
         syslog: Syslog,
@@ -246,7 +247,7 @@ impl Server {
         let store = stratum_saved::id_of(&format!("{} {}", self.flags.store, catalog.store_id()));
         let spool = (self.flags.cache_dir()).join(format!("stratum-syslog-{store}"));
         let syslog = syslog.with_spool(&spool);
-        let waiting = leaving.run_until_cancelled(syslog.until_key_is_good());
+        let waiting = leaving.run_until_cancelled(syslog.until_port_may_open());
         if waiting.await.is_none() {
             return Ok(None);
         }

@@ -163,7 +163,7 @@ fn reveals(
     let search = search_of(&alert.link);
     let labels = text_of_labels(&alert.labels);
     let mut texts = search.iter().chain(&alert.description).chain([&labels]);
-    if !purge.is_quoted_by_alert(&texts.join("\n")) {
+    if !purge.is_quoted_by(&texts.join("\n")) {
         return false;
     }
     let is_in = |text: &String| purge.has_a_value_quoted_by(text);

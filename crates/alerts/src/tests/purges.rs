@@ -115,7 +115,7 @@ async fn a_purge_of_several_terms_takes_only_the_alerts_that_quote_them_all() {
         ("password:* host:prod", 2),
         ("host:prod host:eu", 1),
         ("env:dev host:cus_123", 2),
-        ("service:web host:cus_123", 1),
+        ("service:web host:cus_123", 2),
     ] {
         let world = World::new(&[("prod-eu", 20..30), ("cus_123", 20..30)]);
         let rule = json!({ "above": 0, "query": "| stats count() by host" });

@@ -1,11 +1,11 @@
 //! `/api/v1/masking`: what is masked in the records of the key's tenant, before they are stored.
 
 use axum::{Json, body::Body, extract::State};
-use http::{Method, Uri};
+use http::{Method, StatusCode, Uri};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use stratum_catalog::RuleChange;
+use stratum_catalog::{RuleChange, TenantRules};
 use stratum_http::{
     access::{
         Principal,
@@ -49,6 +49,19 @@ struct Setting {
     keys: Vec<String>,
     /// The regular expressions whose matches are masked.
     patterns: Vec<String>,
+    /// What a GET gave. If the masking is no longer so, the change gets a 409.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    replaces: Option<InForce>,
+}
+
+/// The masking as it is stored.
+#[derive(Clone, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+#[schemars(rename = "MaskingInForce")]
+struct InForce {
+    cards: bool,
+    keys: Vec<String>,
+    patterns: Vec<String>,
 }
 
 impl From<Masking> for Setting {
@@ -63,6 +76,7 @@ impl From<Masking> for Setting {
             cards,
             keys,
             patterns,
+            replaces: None,
         }
     }
 }
@@ -87,6 +101,7 @@ async fn put(
         cards,
         keys,
         patterns,
+        replaces,
     } = read_json(body).await?;
     if principal.tenant == Tenant::of_audit_trail() {
         return Err(Failure::invalid("the audit trail cannot be masked"));
@@ -99,11 +114,29 @@ async fn put(
     let check = tokio::task::spawn_blocking(|| Masker::check(&masking).map(|()| masking));
     let masking = (check.await.map_err(Failure::unavailable)?).map_err(Failure::invalid)?;
     let change = RuleChange::SetMasking(masking.clone());
-    (node
+    let old = replaces.clone().map(|it| Masking {
+        cards: it.cards,
+        keys: it.keys,
+        patterns: it.patterns,
+    });
+    // A change whose reply was lost may be sent again.
+    let is_current = |it: &TenantRules| {
+        old.as_ref()
+            .is_none_or(|old| [old, &masking].contains(&&it.masking))
+    };
+    if !(node
         .catalog()?
-        .change_write_rules(&principal.tenant, change))
-    .await?;
+        .change_write_rules_if(&principal.tenant, change, is_current))
+    .await?
+    {
+        let message =
+            "someone else has changed the masking, so nothing was changed: read it again first";
+        return Err(Failure::new(StatusCode::CONFLICT, message));
+    }
     let (keys, patterns) = (masking.keys.len(), masking.patterns.len());
     tracing::warn!(tenant = %principal.tenant, cards, keys, patterns, "changed the masking");
-    Ok(Json(masking.into()))
+    Ok(Json(Setting {
+        replaces,
+        ..masking.into()
+    }))
 }

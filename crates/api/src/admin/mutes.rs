@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use axum::{
-    Json,
+    Extension, Json,
     body::Body,
     extract::{Path, State},
 };
@@ -18,6 +18,7 @@ use stratum_http::{
         Scope::{Admin, Read},
         policy::{Kind::Control, Policy},
     },
+    audit::Asked,
     body::{read_json, refuse_parameters},
     failure::Failure,
 };
@@ -158,6 +159,7 @@ async fn add(
             max: now + nanos(length) - 1,
         },
         is_lifted: false,
+        last_rejected: 0,
     };
     (catalog.change_write_rules(&principal.tenant, RuleChange::PutMute(mute.clone()))).await?;
     Ok(Json(shown(&mute)))
@@ -169,6 +171,7 @@ async fn lift(
     principal: Principal,
     uri: Uri,
     Path(id): Path<String>,
+    asked: Option<Extension<Asked>>,
 ) -> Result<Json<Shown>, Failure> {
     refuse_parameters(&uri)?;
     let id =
@@ -178,8 +181,11 @@ async fn lift(
         (mutes.into_iter()).find(|it| it.id == id && principal.services.contains(&it.service));
     let mut mute =
         mute.ok_or_else(|| Failure::new(StatusCode::NOT_FOUND, "there is no such mute"))?;
+    if let Some(Extension(Asked(asked))) = asked {
+        asked.get_or_init(|| format!("service:{}", mute.service));
+    }
     if mute.is_in_force(now) {
-        (mute.is_lifted, mute.times.max) = (true, now.max(mute.times.min));
+        mute.lift(now);
         let change = RuleChange::PutMute(mute.clone());
         (node
             .catalog()?

@@ -129,3 +129,30 @@ async fn a_mute_is_checked_and_ends_by_itself() {
         .unwrap();
     assert_eq!(rows(&node, "SELECT count(*) FROM logs").await, json!([[1]]));
 }
+
+#[tokio::test]
+async fn a_lifted_mute_is_named_for_the_later_times_of_logs_that_it_rejected() {
+    let node = ready_node().await;
+    let now = node.catalog().unwrap().clock().unwrap().now;
+    let ahead = |hours| stratum_search::format_time(now + hours * stratum_model::HOUR);
+    let mute = json!({ "service": "cart", "for": "7d" });
+    let (_, mute) = call(&node, "POST /api/v1/mutes", mute).await;
+    let line = json!({ "service": "cart", "msg": "up", "time": ahead(2) });
+    assert_eq!(rejected(&node, "a", &[line]).await, 1);
+    let lift = format!("DELETE /api/v1/mutes/{}", mute["id"].as_str().unwrap());
+    assert_eq!(send(&node, &lift, &[], "").await.status, 200);
+    for (hours, is_named) in [(1, true), (30, false)] {
+        let search = json!({ "from": ahead(hours), "to": ahead(hours + 2) });
+        let (_, answer) = call(&node, "POST /api/v1/search", search).await;
+        assert_eq!(
+            answer["muted"][0]["service"] == "cart",
+            is_named,
+            "{answer}"
+        );
+    }
+    let stats = "GET /loki/api/v1/index/stats?query={service_name=%22cart%22}";
+    assert_eq!(
+        send(&node, stats, &[], "").await.headers["stratum-muted"],
+        "true"
+    );
+}

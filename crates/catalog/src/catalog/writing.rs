@@ -310,7 +310,7 @@ impl Catalog {
         Ok(true)
     }
 
-    fn new_id(&self) -> Result<OperationId> {
+    pub(super) fn new_id(&self) -> Result<OperationId> {
         self.link.check_unobstructed()?;
         if self.link.is_on_backup() {
             return Err(CatalogError::on_a_backup());
@@ -329,7 +329,7 @@ impl Catalog {
         })
     }
 
-    async fn apply(&self, id: OperationId, change: Change) -> Result<Outcome> {
+    pub(super) async fn apply(&self, id: OperationId, change: Change) -> Result<Outcome> {
         self.apply_or(Operation::new(id, change), || None).await
     }
 

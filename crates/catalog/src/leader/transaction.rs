@@ -17,6 +17,7 @@ use super::{
     rows,
 };
 use crate::{
+    RuleChange,
     env::Batch,
     protocol::{Change, Operation, Outcome, Rewrite},
     settings::Settings,
@@ -141,9 +142,19 @@ impl Transaction {
             Change::WriteRules(..) if operation.id.began < self.state.head().write_rules.since => {
                 Err(Outcome::BelowFloor)
             }
+            // Its sender has compared it with a masking that this very batch has replaced.
+            Change::WriteRules(tenant, RuleChange::SetMasking(_))
+                if operation.id.began < self.head.write_rules.of(tenant).masking_since =>
+            {
+                Err(Outcome::BelowFloor)
+            }
             Change::WriteRules(tenant, change) => {
-                let version = self.head.version;
-                let fits = self.head.write_rules.change(tenant, change, version);
+                let mut rules = self.head.write_rules.clone();
+                rules.change(tenant, change, self.head.version);
+                let fits = rules.fit(self.head.level);
+                if fits {
+                    self.head.write_rules = rules;
+                }
                 fits.then_some(()).ok_or(Outcome::InputsGone)
             }
             Change::RaiseLevel(level) => {

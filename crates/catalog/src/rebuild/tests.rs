@@ -337,7 +337,7 @@ fn an_upload_that_a_change_of_the_masking_has_overtaken_is_left_out_unless_it_wa
         cards: true,
         ..Default::default()
     });
-    assert!((inventory.write_rules).change(&file.tenant, &cards, Version(3)));
+    (inventory.write_rules).change(&file.tenant, &cards, Version(3));
     assert_eq!(plan_of(None, &inventory).files.len(), 0);
     inventory.committed.insert(file);
     assert_eq!(plan_of(None, &inventory).files.len(), 1);

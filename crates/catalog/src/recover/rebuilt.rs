@@ -295,7 +295,11 @@ impl<'a> Rebuilt<'a> {
         let saved = surviving.checkpoints.iter().take(1).map(|it| &it.rules);
         let rules =
             RuleHistory::recovered(copies.map(|it| &it.rules).chain(saved), policy, version);
-        let write_rules = surviving.write_rules();
+        let mut write_rules = surviving.write_rules();
+        // Any of them may have been lifted since, and a mute loses logs.
+        if !surviving.last_commit.is_current {
+            self.recovery.lifted_mutes = write_rules.lift_mutes(now, version);
+        }
         self.recovery.masking_tenants = write_rules.masking_tenants();
         let mut state = leader::empty_state(context, now);
         for (entry, id) in live.iter().zip(0..) {

@@ -47,6 +47,8 @@ pub struct Recovery {
     pub rules: usize,
     /// How many tenants have their records masked.
     pub masking_tenants: usize,
+    /// The tenant and the service of each mute that it has lifted, for want of the last commit.
+    pub lifted_mutes: Vec<(stratum_model::Tenant, String)>,
     /// The manifest is new, though a tenant's ids and tombstones depend on the secret of the lost one.
     pub has_lost_masking_secret: bool,
     /// Otherwise `retention` is one that hides nothing, and the masking is the last of which there is a trace.

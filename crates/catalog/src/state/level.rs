@@ -56,6 +56,8 @@ impl Level {
     /// A forwarder's record that the node moves or cuts has the ids of what was sent, which an earlier release does not
     /// ask about.
     pub const UNALTERED_IDS: Self = Self(4);
+    /// The write rules of all tenants together may pass 128 KiB. An earlier leader would forget mutes to get below that.
+    pub const RULES_OF_ANY_SIZE: Self = Self(4);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
     pub const NEWEST: Self = Self(4);
 

@@ -8,14 +8,14 @@
 
 use std::sync::Arc;
 
-use stratum_model::{Masking, Tenant, Version};
+use stratum_model::{Masking, Nanos, Tenant, Version};
 use stratum_wire::{message, oneof};
 
-use super::Mute;
+use super::{Level, Mute};
 
 /// Of one tenant, the last so many to end are kept. More than that are never in force.
 const MUTES_MAX: usize = 64;
-/// Of all tenants together, since every version writes them twice.
+/// Of all tenants together, below [`Level::RULES_OF_ANY_SIZE`].
 const BYTES_MAX: usize = 128 << 10;
 
 /// Those of all tenants. Clones share their memory.
@@ -65,8 +65,8 @@ impl WriteRules {
         (self.tenants.iter()).any(|it| it.1.masking_since > Version(0))
     }
 
-    /// Makes it in this `version`. Returns false, and does nothing, if the rules would grow too large.
-    pub fn change(&mut self, tenant: &Tenant, change: &RuleChange, version: Version) -> bool {
+    /// Makes it in this `version`.
+    pub fn change(&mut self, tenant: &Tenant, change: &RuleChange, version: Version) {
         let before = self.of(tenant);
         let mut rules = TenantRules::clone(&before);
         match change {
@@ -83,33 +83,31 @@ impl WriteRules {
                     .drain(..rules.mutes.len().saturating_sub(MUTES_MAX));
             }
         }
-        if rules == *before {
-            return true;
-        }
-        let mut changed = self.clone();
-        changed.since = version;
-        match self.place_of(tenant) {
-            Ok(at) => changed.tenants[at].1 = rules.into(),
-            Err(at) => changed.tenants.insert(at, (tenant.clone(), rules.into())),
-        }
-        while stratum_wire::encode(&changed).len() > BYTES_MAX {
-            if changed.forget_a_mute().is_none() {
-                return false;
+        if rules != *before {
+            self.since = version;
+            match self.place_of(tenant) {
+                Ok(at) => self.tenants[at].1 = rules.into(),
+                Err(at) => self.tenants.insert(at, (tenant.clone(), rules.into())),
             }
         }
-        *self = changed;
-        true
     }
 
-    /// The first to have ended, of any tenant. The last to begin tells a time that has passed.
-    fn forget_a_mute(&mut self) -> Option<()> {
-        let all = self.tenants.iter().flat_map(|it| &it.1.mutes);
-        let past = all.map(|it| it.times.min).max()?;
-        let with_ended = (self.tenants.iter_mut())
-            .filter(|it| it.1.mutes.first().is_some_and(|it| !it.is_in_force(past)));
-        let (_, rules) = with_ended.min_by_key(|it| it.1.mutes[0].times.max)?;
-        Arc::make_mut(rules).mutes.remove(0);
-        Some(())
+    /// Whether a store of that `level` may have them.
+    pub fn fit(&self, level: Level) -> bool {
+        level >= Level::RULES_OF_ANY_SIZE || stratum_wire::encode(self).len() <= BYTES_MAX
+    }
+
+    /// Lifts all that are in force, in this `version`. Returns their tenants and services.
+    pub fn lift_mutes(&mut self, now: Nanos, version: Version) -> Vec<(Tenant, String)> {
+        let mut lifted = Vec::new();
+        for (tenant, rules) in self.tenants.clone() {
+            for mut mute in rules.mutes.iter().filter(|it| it.is_in_force(now)).cloned() {
+                mute.lift(now);
+                lifted.push((tenant.clone(), mute.service.clone()));
+                self.change(&tenant, &RuleChange::PutMute(mute), version);
+            }
+        }
+        lifted
     }
 
     fn place_of(&self, tenant: &Tenant) -> Result<usize, usize> {

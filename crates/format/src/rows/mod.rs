@@ -1,6 +1,7 @@
 //! Rows in memory, column by column: what a request becomes, and what a row group is read into for
 //! a merge.
 
+mod added;
 mod arrival;
 mod as_sent;
 mod builder;

@@ -32,7 +32,7 @@ pub const LOOK: &str = "look";
 /// The longest search fits.
 pub const TEXT_BYTES_MAX: usize = 40 << 10;
 /// The members of a body that say what is asked or set.
-const TELLING: [&str; 12] = [
+const TELLING: [&str; 11] = [
     "query",
     "filters",
     "sql",
@@ -41,7 +41,6 @@ const TELLING: [&str; 12] = [
     "trace_id",
     "text",
     "retention",
-    "service",
     "level",
     "for",
     "rules",
@@ -120,7 +119,11 @@ impl Event {
             .iter()
             .flat_map(|it| [it, &it["params"]["arguments"], &it["rule"]]);
         let members = |name: &'static str| parts.clone().filter_map(move |it| it.get(name));
+        // A name is kept only where it follows the word `service`.
+        let services = members("service").filter_map(Value::as_str);
+        let services = Vec::from_iter(services.map(|it| format!("service:{it}")));
         let mut texts = vec![self.asked.as_str()];
+        texts.extend(services.iter().map(String::as_str));
         texts.extend(told.map(String::as_str));
         TELLING
             .into_iter()

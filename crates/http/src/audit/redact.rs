@@ -38,8 +38,9 @@ static WORD: LazyLock<Regex> =
 static SERVICES: LazyLock<Regex> = LazyLock::new(|| {
     let name = r#"["'*%]*[\w.@-]+["'*%]*"#;
     let list = format!(r"\(\s*{name}((\s*,\s*|\s+or\s+){name})*\s*\)");
-    let pattern =
-        format!(r#"(?i)\bservice("?\s*[!<>]?[:=]\s*({name}|{list})|(\s+not)?\s+in\s*{list})"#);
+    let pattern = format!(
+        r#"(?i)\bservice([._]name)?("?\s*[!<>]?[:=]\s*({name}|{list})|(\s+not)?\s+in\s*{list})"#
+    );
     Regex::new(&pattern).expect("it is valid")
 });
 
@@ -152,6 +153,10 @@ mod tests {
             (
                 "service:4111111111111111 service hunter",
                 "service:? service ?",
+            ),
+            (
+                r#"{service_name="pay", a="b"}"#,
+                r#"{service_name="pay", ?="?"}"#,
             ),
             ("service:(cart OR pay) (bob)", "service:(cart OR pay) (?)"),
             (

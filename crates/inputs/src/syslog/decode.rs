@@ -34,7 +34,7 @@ pub fn decode(frames: &[Frame], key: &str, intake: &mut Intake) -> Result<(), Wr
     Ok(())
 }
 
-fn record_of(frame: &Frame) -> Record<()> {
+pub fn record_of(frame: &Frame) -> Record<()> {
     let text = text_of_bytes(&frame.text);
     let start = frame.start_of_message.as_deref().map(text_of_bytes);
     let mut message = Message::read_syslog(start.as_ref().unwrap_or(&text), CALENDAR);
@@ -48,5 +48,9 @@ fn record_of(frame: &Frame) -> Record<()> {
         content.attributes.push((TRUNCATED_KEY.into(), true.into()));
     }
     mark_assumed_zone(&mut message, CALENDAR.zone);
-    message.into_record(&text, None)
+    let mut record = message.into_record(&text, None);
+    if let Some(masked) = &frame.masked {
+        masked.restore(&mut record);
+    }
+    record
 }

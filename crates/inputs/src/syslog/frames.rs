@@ -6,6 +6,8 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes, BytesMut};
 use stratum_logparse::LINE_BYTES_MAX;
 
+use super::masked::Masked;
+
 const COUNT_DIGITS_MAX: usize = 9;
 const PRIORITY_DIGITS_MAX: usize = 3;
 /// So much of a long message is kept for its later pieces. RFC 5424's header has under 500 bytes.
@@ -30,6 +32,8 @@ pub struct Frame {
     pub start_of_message: Option<Arc<[u8]>>,
     /// The stream ended before the length that was given, or was cut off within the message.
     pub is_truncated: bool,
+    /// If a stopping node has masked it.
+    pub masked: Option<Arc<Masked>>,
 }
 
 #[derive(Default)]
@@ -99,6 +103,7 @@ impl Frames {
             start_of_message,
             is_truncated: !goes_on
                 && (self.bytes_left > 0 || (end.is_none() && sequel == Sequel::CutOff)),
+            masked: None,
         })
     }
 

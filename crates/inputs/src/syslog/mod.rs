@@ -12,6 +12,7 @@
 
 mod decode;
 mod frames;
+mod masked;
 mod room;
 mod spool;
 mod unstored;
@@ -109,19 +110,33 @@ impl Syslog {
         Self { spool, ..self }
     }
 
-    /// The port must stay closed until then: without a tenant, what was read could be left for nobody. What was
-    /// left earlier has its tenant, and is stored meanwhile.
-    pub async fn until_key_is_good(&self) {
+    /// The port must stay closed until the key is good, and its tenant's masking is known. What was read could otherwise be
+    /// left for nobody, or unmasked. What was left earlier has its tenant, and is stored meanwhile.
+    pub async fn until_port_may_open(&self) {
+        let known = async {
+            let tenant = self.until_identified().await;
+            while let Ok(catalog) = self.node.catalog() {
+                catalog.ready().await;
+                if catalog.write_rules(&tenant).await.is_ok() {
+                    break;
+                }
+                sleep(RETRY_PAUSE).await;
+            }
+        };
         select! {
             biased;
-            () = self.until_identified() => {}
+            () = known => {}
             () = self.store_what_others_left() => {}
         }
     }
 
-    async fn until_identified(&self) {
+    async fn until_identified(&self) -> Tenant {
         let mut has_warned = false;
-        while let Err(failure) = self.identify().await {
+        loop {
+            let failure = match self.identify().await {
+                Ok(principal) => return principal.tenant,
+                Err(failure) => failure,
+            };
             if !std::mem::replace(&mut has_warned, true) {
                 tracing::error!(
                     reason = failure.message,

@@ -22,7 +22,10 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Author, Frame, RETRY_PAUSE, Syslog};
+use super::{
+    Author, Frame, RETRY_PAUSE, Syslog,
+    masked::{self, Masked},
+};
 
 const FOLDER: &str = StoreFolder::Syslog.name();
 const SWEEP_PERIOD: Duration = Duration::from_secs(30);
@@ -54,6 +57,8 @@ struct UnstoredFrame {
     start_of_message: Option<Vec<u8>>,
     #[prost(bool, tag = "3")]
     is_truncated: bool,
+    #[prost(message, optional, tag = "4")]
+    masked: Option<Masked>,
 }
 
 fn encode(author: &Author, needs_key: bool, frames: &[Frame]) -> Vec<u8> {
@@ -61,6 +66,7 @@ fn encode(author: &Author, needs_key: bool, frames: &[Frame]) -> Vec<u8> {
         text: it.text.clone(),
         start_of_message: it.start_of_message.as_deref().map(Vec::from),
         is_truncated: it.is_truncated,
+        masked: it.masked.as_deref().cloned(),
     });
     let unstored = Unstored {
         author: serde_json::to_string(author).expect("it is made of texts"),
@@ -76,6 +82,7 @@ fn decode(bytes: Bytes) -> Option<(Author, bool, Arc<[Frame]>)> {
         text: it.text,
         start_of_message: it.start_of_message.map(Arc::from),
         is_truncated: it.is_truncated,
+        masked: it.masked.map(Arc::new),
     });
     let author = serde_json::from_str(&unstored.author).ok()?;
     Some((author, unstored.needs_key, frames.collect()))
@@ -86,8 +93,12 @@ impl Syslog {
     pub(super) async fn leave(&self, frames: &[Frame], key: &str) {
         let needs_key = self.identify().await.is_err();
         let author = self.last_author.lock().clone();
-        let author = author.expect("the key was good before the port was opened");
-        let bytes = Bytes::from(encode(&author, needs_key, &self.masked(&author, frames)));
+        let mut author = author.expect("the key was good before the port was opened");
+        let (mut frames, ingester) = (frames.to_vec(), self.node.ingester().ok());
+        if let Some(mut mask) = ingester.and_then(|it| it.last_mask(&author.0).ok()?) {
+            masked::mask(&mut mask, &mut frames, &mut author.1);
+        }
+        let bytes = Bytes::from(encode(&author, needs_key, &frames));
         let in_bucket = async {
             while self.put(key, bytes.clone()).await.is_none() {
                 sleep(RETRY_PAUSE).await;
@@ -110,27 +121,6 @@ impl Syslog {
             () = in_bucket => {}
             Some(()) = in_spool => {}
         }
-    }
-
-    /// Their names do not depend on their texts, so a try that was committed is still known.
-    fn masked(&self, (tenant, _): &Author, frames: &[Frame]) -> Vec<Frame> {
-        let mut frames = frames.to_vec();
-        let ingester = self.node.ingester().ok();
-        if let Some(masker) = ingester.and_then(|it| it.last_masker(tenant).ok()?) {
-            let mut scanner = masker.scanner();
-            for Frame {
-                text,
-                start_of_message,
-                ..
-            } in &mut frames
-            {
-                *text = scanner.bytes(text).map_or(text.clone(), Bytes::from);
-                if let Some(start) = start_of_message {
-                    *start = scanner.bytes(start).map_or(start.clone(), Arc::from);
-                }
-            }
-        }
-        frames
     }
 
     /// Moves its writes into the bucket. Returns whether none is left.

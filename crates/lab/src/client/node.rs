@@ -189,6 +189,10 @@ impl Client {
         self.request(reqwest::Method::POST, path)
     }
 
+    pub fn delete(&self, path: &str) -> RequestBuilder {
+        self.request(reqwest::Method::DELETE, path)
+    }
+
     fn request(&self, method: reqwest::Method, path: &str) -> RequestBuilder {
         let mut request = self
             .http

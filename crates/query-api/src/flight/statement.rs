@@ -14,9 +14,10 @@ use std::{
 use arrow::datatypes::SchemaRef;
 use arrow_flight::{FlightData, encode::FlightDataEncoderBuilder, error::FlightError};
 use futures::{Stream, StreamExt, TryStreamExt, future::ready, stream};
+use serde_json::json;
 use stratum_http::{access::Principal, failure::Failure};
-use stratum_query::{Batches, FairPool, Owner, QueryError};
-use stratum_query_http::QueryNode;
+use stratum_query::{Batches, Owner, QueryError};
+use stratum_query_http::{Queries, QueryNode};
 use tokio::sync::mpsc;
 
 use super::{handle::Handle, portable};
@@ -66,7 +67,7 @@ pub fn run(
             Ok(queries
                 .engine
                 .stream_sql(&queries.tenant, &sql, timeout, |batches| {
-                    send(batches, sender, &sent, &queries.large_streams, owner)
+                    send(batches, sender, &sent, &queries, owner)
                 })
                 .await?)
         })
@@ -89,7 +90,7 @@ async fn send(
     Batches { schema, stream }: Batches,
     sender: mpsc::Sender<FlightData>,
     sent: &AtomicUsize,
-    large_streams: &Arc<FairPool>,
+    queries: &Queries,
     owner: Owner,
 ) -> Result<(), QueryError> {
     let schema = portable::schema(&schema);
@@ -111,7 +112,11 @@ async fn send(
     if sent.load(Relaxed) > 0 {
         messages.try_next().await?;
     }
-    while let Some(message) = messages.try_next().await? {
+    while let Some(mut message) = messages.try_next().await? {
+        let muted = queries.muted();
+        if !muted.is_empty() {
+            message.app_metadata = json!({ "muted": muted }).to_string().into();
+        }
         bytes += message.data_body.len();
         if bytes > SMALL_BYTES_MAX && place.is_none() {
             let busy = || {
@@ -119,7 +124,12 @@ async fn send(
                     "too many large results are being streamed: try again".to_owned(),
                 )
             };
-            place = Some(large_streams.try_take(owner.clone(), 1).ok_or_else(busy)?);
+            place = Some(
+                queries
+                    .large_streams
+                    .try_take(owner.clone(), 1)
+                    .ok_or_else(busy)?,
+            );
         }
         sender
             .send(message)

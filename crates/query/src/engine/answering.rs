@@ -110,8 +110,10 @@ impl Engine {
         tentative_work: Option<W>,
         work: W,
     ) -> Result<Answer<T>> {
-        self.1.mutes.begin(&self.0.catalog, tenant);
         if let Some(Watch::Preview(progress)) = &terms.options.watch {
+            if let Some((recorded, _)) = progress.find(&terms.text) {
+                (self.1.mutes).begin(&self.0.catalog, &recorded.query.snapshot, tenant);
+            }
             return preview(progress, &terms.text, &self.1, work).await;
         }
         let Inner {
@@ -308,6 +310,9 @@ impl Admitted<'_> {
         if let Some(regexes) = &asker.regexes {
             query.regexes = regexes.clone();
         }
+        asker
+            .mutes
+            .begin(&inner.catalog, &query.snapshot, self.tenant);
         let query = Arc::new(query);
         self.stopwatch.watch(&query);
         let _interrupt = query.interrupt.on_drop();

@@ -151,6 +151,11 @@ fn report(recovery: &Recovery) {
     } else if tenants > 0 {
         println!("The masking of {tenants} tenants is kept.");
     }
+    for (tenant, service) in &recovery.lifted_mutes {
+        println!(
+            "The mute of {service:?} in the tenant {tenant} is lifted, since it may have been already. Set it again with `stratum mute` if it is still needed."
+        );
+    }
     if recovery.has_lost_masking_secret {
         println!(
             "The secret of masking is lost. If a tenant that has masked sends earlier records again, they are stored twice, and purged ones return. Drop such retries and keep `stratum ingest` from reloading files, or purge again afterwards."

@@ -84,3 +84,35 @@ async fn the_secret_of_masking_outlasts_a_change_of_the_clusters() {
         assert_ne!(other.masking_secret(), before.masking_secret());
     }
 }
+
+#[tokio::test]
+async fn no_tenants_rules_take_room_from_anothers() {
+    let catalog = join(&Store::in_memory(), Config::default()).await;
+    let masking = Masking {
+        keys: (0..64).map(|it| format!("{it:0128}")).collect(),
+        ..Masking::default()
+    };
+    let tenants = Vec::from_iter((0..20).map(|it| format!("team{it}").parse().unwrap()));
+    for tenant in &tenants {
+        let change = RuleChange::SetMasking(masking.clone());
+        catalog.change_write_rules(tenant, change).await.unwrap();
+    }
+    for tenant in &tenants {
+        assert_eq!(catalog.write_rules(tenant).await.unwrap().masking, masking);
+    }
+}
+
+#[tokio::test]
+async fn of_changes_that_replace_the_same_masking_one_is_applied() {
+    let (store, tenant) = (Store::in_memory(), Tenant::default());
+    let catalog = join(&store, Config::default()).await;
+    let changes = (0..4).map(|number| {
+        let change = RuleChange::SetMasking(Masking {
+            keys: vec![format!("key{number}")],
+            ..Masking::default()
+        });
+        catalog.change_write_rules_if(&tenant, change, |it| it.masking.is_off())
+    });
+    let outcomes = futures::future::try_join_all(changes).await.unwrap();
+    assert_eq!(outcomes.into_iter().filter(|it| *it).count(), 1);
+}

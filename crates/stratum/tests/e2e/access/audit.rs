@@ -102,6 +102,19 @@ async fn it_tells_administrators_who_asked_and_changed_what_and_keeps_no_value()
     assert!(!all.contains(CARD) && all.contains("cards=false keys=0 patterns=1"));
 }
 
+#[tokio::test]
+async fn it_says_which_service_was_muted() {
+    let (bed, secrets, _keys) = audited(&["all"]).await;
+    let root = client(&bed, 0, &secrets[2]);
+    let mute = json!({ "service": "payments", "for": "7d" });
+    let (_, mute) = crate::removal::call(root.post("/api/v1/mutes").json(&mute)).await;
+    let path = format!("/api/v1/mutes/{}", mute["id"].as_str().unwrap());
+    assert_eq!(status(root.delete(&path)).await, 200);
+    let sql = "SELECT DISTINCT body FROM logs WHERE body LIKE '%/mutes%service:payments%'";
+    let events = async || crate::removal::call(in_trail(&root, sql)).await.1["rows"].take();
+    eventually("both name it", events, |it| it[1].is_array()).await;
+}
+
 /// Nodes that keep a trail, with the keys of `ann`, `bob` and `root`.
 async fn audited(roles: &[&str]) -> (Bed, [String; 3], KeyFile) {
     let keys = KeyFile::new();

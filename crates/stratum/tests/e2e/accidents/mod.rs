@@ -10,6 +10,7 @@ mod grace;
 mod histories;
 mod lifecycle;
 mod mistyping;
+mod mutes;
 mod outages;
 mod power_cut;
 mod present;

@@ -1,5 +1,6 @@
 //! What a tenant masks reaches no byte of the bucket, of a node's files, of its log or of a reply, and costs no record.
 
+mod left_syslog;
 mod notations;
 
 use std::collections::BTreeSet;
@@ -205,6 +206,13 @@ async fn no_input_leaves_a_secret_anywhere() {
             .unwrap()
             .ends_with("IOException: ***\n\tat shop.Cart.pay(Cart.java:7)"),
         "{of_file}"
+    );
+    let marks =
+        "SELECT attributes['stratum.masked'] FROM logs WHERE service = 'file' ORDER BY time";
+    assert_eq!(
+        bed.rows(marks).await,
+        json!([["pattern"], ["card"]]),
+        "a later line's counts too"
     );
     assert_eq!(of_file[1][1], 24, "its loader's hash of the text is sealed");
     let (code, said) = run(&bed, &["mask"]);
@@ -500,4 +508,35 @@ async fn the_term_for_cards_passes_over_the_ids_of_links() {
     let search = json!({ "query": "stratum.has:card | stats count() by name", "signal": "spans" });
     let (_, found) = call(bed.client(0).post("/api/v1/search/table").json(&search)).await;
     assert_eq!(found["rows"], json!([["bb", 1]]));
+}
+
+#[tokio::test]
+async fn commands_that_add_keys_at_once_lose_none() {
+    let bed = Bed::single().await;
+    let keys = Vec::from_iter((0..6).map(|it| format!("key{it}")));
+    std::thread::scope(|scope| {
+        let url = bed.client(0).url();
+        for key in &keys {
+            scope.spawn(move || {
+                let mut command = std::process::Command::new(crate::bed::BINARY);
+                let output = command
+                    .args(["mask", "--field", key, "--url", url])
+                    .output()
+                    .unwrap();
+                assert!(output.status.success(), "{output:?}");
+            });
+        }
+    });
+    let (_, setting) = call(bed.client(0).get("/api/v1/masking")).await;
+    let stored: BTreeSet<String> = serde_json::from_value(setting["keys"].clone()).unwrap();
+    assert_eq!(Vec::from_iter(stored), keys);
+
+    let outdated =
+        json!({ "cards": true, "replaces": { "cards": false, "keys": [], "patterns": [] } });
+    assert_eq!(
+        call(bed.client(0).put("/api/v1/masking").json(&outdated))
+            .await
+            .0,
+        409
+    );
 }
