@@ -35,3 +35,22 @@ What is never closed ends with its line. To learn that, the reader must look to 
 Ids, seals and tombstones come from the record as it was sent, so none of this needs a feature level. The one thing that stored rows are found by is a service's name with its cards masked. `mask_in_service_name` keeps exactly what 2d182926 gave, and a test pins it.
 
 The loader sends a JSON line's text as a third item of `stratum.line`, which older nodes ignore. A pipe's log has no such attribute, and an older node would store one. So pipes send it only at feature level 4.
+
+By script, 2d182926 stored 900 logs under masking, by five inputs and three kinds of service name, and purged 156 of them. The new code then got them again, whole and in pieces, before and after `stratum upgrade`. None was doubled, and none returned.
+
+## What a comparison with the old code found
+
+Fifty-two awkward lines were masked by both. One got worse: `{"password":NaN,"n":1}` lost `n`, since a value no longer ended at a quote. JSON's next member now counts as the next pair. One difference was accepted: in `"password:" abc` the key's string has ended, so `abc` stays.
+
+## Cost
+
+Microseconds of a node's processor for one JSON line of about 120 bytes by `/api/v1/lines`, with cards, three keys and two patterns. Each is the median and range of three runs of 40,000 lines (measured). The new code was built at opt-level 1 with assertions, and the old one at 3, so only the ratios within a row can be compared, and those only roughly.
+
+| | off | nothing is found | every line is masked |
+|---|--:|--:|--:|
+| 2d182926 | 5.2 (5.0 to 6.5) | 5.2 (5.2 to 6.0) | 9.8 (9.8 to 9.8) |
+| now | 11.0 (8.8 to 11.8) | 14.5 (14.2 to 14.5) | 23.8 (23.2 to 28.2) |
+
+So a JSON line in which nothing is found costs about a third more than without masking, since it is now searched whole as well as by its members. A masked one costs 2.2 times as much as without, where it cost 1.9 times. An optimised build has not been measured.
+
+With 150 tenants of twelve patterns each, a node peaks at 193 MiB, against 708 before and 144 without masking (measured once).

@@ -547,6 +547,7 @@ fn a_value_ends_outside_what_it_opens() {
             r#"cvv=731,user="ann" -> cvv=***,user="ann""#,
             "password=\"a\nb\" ok -> password=\"***\" ok",
             r#"cut {"m":"{\"password\":\"a b -> cut {"m":"{\"password\":\"***"#,
+            r#"{"cvv":NaN,"id":7} -> {"cvv":"***","id":7}"#,
             "cvv_2=731 pay[cvv]=731 -> cvv_2=*** pay[cvv]=***",
         ],
     );

@@ -300,6 +300,7 @@ impl<'t> Reader<'t> {
                 }
                 _ if byte.is_ascii_whitespace() || byte == ESCAPE => break,
                 _ if PUNCTUATION.contains(&byte) && begins_pair(rest) => break,
+                b',' if begins_member(rest) => break,
                 b'{' | b'[' if at == start => Some(self.close_of_bracket(at, true)?),
                 b'{' | b'[' | b'(' if rest.first().is_none_or(|it| b"\r\n".contains(it)) => {
                     Some(self.close_of_bracket(at, true)?)
@@ -386,6 +387,13 @@ fn scalar_bytes(text: &[u8]) -> Option<usize> {
 
 fn is_type(word: &[u8]) -> bool {
     word.first().is_some_and(u8::is_ascii_uppercase) && word.iter().all(u8::is_ascii_alphanumeric)
+}
+
+/// As `"id":` does, after a value such as `NaN` that is not quite JSON.
+fn begins_member(text: &[u8]) -> bool {
+    let name = &text[..text.len().min(GAP_BYTES_MAX)];
+    matches!(name, [b'"' | b'\'', ..])
+        && next_quote(name, 0).is_ok_and(|it| text.get(it + 1) == Some(&b':'))
 }
 
 fn begins_pair(text: &[u8]) -> bool {
