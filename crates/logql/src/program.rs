@@ -10,7 +10,7 @@ use arrow::{
 };
 use itertools::Itertools;
 use stratum_extract::RegexBudget;
-use stratum_format::{AttributeMap, Column};
+use stratum_format::{AttributeMap, Column, Fixed};
 
 use crate::{
     entry::{Category, ERROR, ERROR_DETAILS, EXTRACTED, Entry},
@@ -236,6 +236,11 @@ impl<'c> Table<'c> {
                     let maps = array.as_map();
                     let pairs = [texts(maps.keys())?, texts(maps.values())?];
                     Texts::Pairs(*map, maps.offsets().clone(), pairs.into())
+                }
+                // It matters only whether there is one.
+                Column::Fixed(Fixed::ObservedTime) => {
+                    let rows = (0..array.len()).map(|row| array.is_valid(row).then_some(""));
+                    Texts::Single(column, rows.collect())
                 }
                 _ => Texts::Single(column, texts(array)?),
             })

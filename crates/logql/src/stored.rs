@@ -10,7 +10,8 @@
 //! no labels in Loki, so [`PUSHED_KEYS`] lists those that were sent.
 //!
 //! Nor would Loki have what Stratum adds to any other log: the fields and ids that `_types` marks as parsed, a uid, and
-//! Stratum's own attributes. Those are [derived](Category::Derived).
+//! Stratum's own attributes. Those are [derived](Category::Derived). So is all the metadata of a log that came as a line,
+//! since nothing but the line was sent.
 //!
 //! A key becomes a name by [`label_name`], so several keys can give one name. Then its first [spelling](spellings)
 //! wins, or else the least key.
@@ -46,6 +47,11 @@ pub const METADATA_COLUMNS: [Fixed; 6] = [
     Fixed::ScopeName,
     Fixed::ScopeVersion,
 ];
+
+/// Those that tell which labels are derived. They are read only with all the attributes.
+pub const PROVENANCE_COLUMNS: [Fixed; 3] = [Fixed::Types, Fixed::RecordName, Fixed::ObservedTime];
+/// In `_name`, before the hash of a line that was sent.
+const LINE_SIGN: &str = "~";
 
 /// The `keys` of an entry's structured metadata, with commas between them.
 pub fn pushed_keys<'a>(keys: impl Iterator<Item = &'a str>, has_host_name: bool) -> String {
@@ -99,6 +105,15 @@ impl<'a> Cells<'a> {
     /// `column` is not a whole map.
     pub fn add(&mut self, column: &'a Column, text: &'a str) {
         match column {
+            // The rest is unique to the row, and would keep it from sharing its neighbour's result.
+            Column::Fixed(Fixed::RecordName) => {
+                let sign = if text.contains(LINE_SIGN) {
+                    LINE_SIGN
+                } else {
+                    ""
+                };
+                self.fixed.push((Fixed::RecordName, sign));
+            }
             Column::Fixed(column) => self.fixed.push((*column, text)),
             Column::Attribute(map, key) => self.add_pair(*map, key, text),
             Column::Whole(_) => unreachable!("a map is added pair by pair"),
@@ -113,7 +128,7 @@ impl<'a> Cells<'a> {
         }
     }
 
-    /// It has only the labels with these `names`, if any are given. `_types` comes only with all the attributes.
+    /// It has only the labels with these `names`, if any are given.
     pub fn entry(&self, names: Option<&BTreeSet<String>>) -> Entry<'a> {
         let fixed = |column| Some(self.fixed.iter().find(|it| it.0 == column)?.1);
         let attribute = |key| Some(self.attributes.iter().find(|it| it.0 == key)?.1);
@@ -143,6 +158,12 @@ impl<'a> Cells<'a> {
         });
         let types = fixed(Fixed::Types).unwrap_or_default();
         let added = self.added_keys(types);
+        // A loader's line is named by its uid alone. So is an OTLP log without a time, but that has been observed.
+        let was_a_line = pushed.is_none()
+            && fixed(Fixed::RecordName).is_some_and(|name| {
+                name == LINE_SIGN
+                    || attribute(UID).is_some() && fixed(Fixed::ObservedTime).is_none()
+            });
         let attributes = named(attributes, names).map(|(name, (key, value))| {
             let is_own = pushed.is_none() && (key == UID || key.starts_with(OWN_PREFIX));
             (name, value, is_own || added.contains(key))
@@ -154,7 +175,7 @@ impl<'a> Cells<'a> {
             if (entry.labels.get(&name)).is_some_and(|it| it.0 == Category::Stream) {
                 name += EXTRACTED;
             }
-            let category = match is_derived {
+            let category = match is_derived || was_a_line {
                 true => Category::Derived,
                 false => Category::Metadata,
             };

@@ -5,8 +5,9 @@
 //! the keys that are stored. So one count first asks whether any selected row lacks the usual spellings. If none does,
 //! the label is those columns, which summaries and indexes know. Otherwise the stages find it in the whole map.
 //!
-//! For a parser, one more count asks whether any selected row came by another route than Loki's. Only such a row can
-//! have derived labels, which take the whole map to tell, or have been a line of JSON that is no longer stored.
+//! For a parser, or a series with every label, one more count asks whether any selected row came by another route than
+//! Loki's. Only such a row can have derived labels, which take the whole map to tell, or have been a line of JSON that is
+//! no longer stored.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +15,7 @@ use arrow::{array::AsArray, datatypes::Int64Type};
 use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
 use stratum_logql::{
-    ERROR, ERROR_DETAILS, Filter, Program, Result, Stage, Task, Wanted,
+    ERROR, ERROR_DETAILS, Filter, Grouping, Program, Result, Stage, Task, Wanted,
     stored::{self, DETECTED_LEVEL, PUSHED_KEYS, PUSHED_LINE, SERVICE_NAME, has_one_spelling},
     unsupported,
 };
@@ -42,8 +43,8 @@ pub struct Reading<'a> {
     spelled: BTreeSet<String>,
     /// Those that it has there in any spelling.
     of_every_stream: BTreeSet<String>,
-    /// Whether a parser may meet a derived label.
-    parses_unpushed: bool,
+    /// Whether a selected row may have derived labels, and it matters which those are.
+    tells_derived: bool,
     /// Whether `json` meets a body that may be only the message of a line of JSON.
     pub may_lack_json: bool,
     regexes: &'a RegexBudget,
@@ -64,15 +65,18 @@ impl<'a> Reading<'a> {
         times: TimeRange,
         regexes: &'a RegexBudget,
     ) -> Result<Self, QueryError> {
-        let counts = counts_of_other_spellings(logs, wanted, times, regexes)?;
+        let counts = counts_of_other_spellings(logs, wanted.clone(), times, regexes)?;
         let is_spelled = async |(name, request)| {
             Ok::<_, QueryError>(counts_none(scanner, request).await?.then_some(name))
         };
         let spelled = try_join_all(counts.into_iter().map(is_spelled));
-        let (spelled, (parses_unpushed, may_lack_json)) =
-            try_join(spelled, find_unpushed(scanner, logs, times, regexes)).await?;
+        let (spelled, (tells_derived, may_lack_json)) = try_join(
+            spelled,
+            find_unpushed(scanner, (logs, wanted), times, regexes),
+        )
+        .await?;
         Ok(Self {
-            parses_unpushed,
+            tells_derived,
             may_lack_json,
             ..Self::new(logs, spelled.into_iter().flatten().collect(), regexes)?
         })
@@ -85,7 +89,7 @@ impl<'a> Reading<'a> {
                 needs: logs.needs.clone(),
                 ..Logs::default()
             },
-            parses_unpushed: false,
+            tells_derived: false,
             may_lack_json: false,
             of_every_stream: spelled.clone(),
             spelled,
@@ -150,12 +154,14 @@ impl<'a> Reading<'a> {
             let resource = whole(AttributeMap::Resource);
             [resource, attribute(PUSHED_KEYS)]
         };
-        let tells_derived = self.parses_unpushed || program.names.is_none();
         let of_any_metadata = || {
-            let fixed = stored::METADATA_COLUMNS.map(Scalar::from);
-            (fixed.into_iter())
+            let provenance = stored::PROVENANCE_COLUMNS
+                .into_iter()
+                .filter(|_| self.tells_derived);
+            let fixed = stored::METADATA_COLUMNS.into_iter().chain(provenance);
+            fixed
+                .map(Scalar::from)
                 .chain([whole(AttributeMap::Attributes)])
-                .chain(tells_derived.then_some(Fixed::Types.into()))
         };
         let mut columns = Vec::new();
         for name in program.names.iter().flatten().filter(|it| !is_error(it)) {
@@ -165,7 +171,7 @@ impl<'a> Reading<'a> {
             }
             let may_be_metadata = beyond_selector.iter().any(|it| it.contains(name))
                 && !self.of_every_stream.contains(name);
-            match has_one_spelling(name) && !tells_derived {
+            match has_one_spelling(name) && !self.tells_derived {
                 _ if !may_be_metadata => {}
                 true => columns.extend(columns_of(&Source::of_metadata(name))),
                 false => columns.extend(of_any_metadata()),
@@ -283,14 +289,15 @@ pub fn counts_of_other_spellings(
     Ok(names.map(count).collect())
 }
 
-/// The values of [`Reading::parses_unpushed`] and [`Reading::may_lack_json`].
+/// The values of [`Reading::tells_derived`] and [`Reading::may_lack_json`].
 async fn find_unpushed(
     scanner: &Scanner,
-    logs: &Logs,
+    (logs, wanted): (&Logs, Wanted),
     times: TimeRange,
     regexes: &RegexBudget,
 ) -> Result<(bool, bool), QueryError> {
-    if !logs.stages.iter().any(is_parser) {
+    if !logs.stages.iter().any(is_parser) && !matches!(wanted, Wanted::Series(Grouping::Without(_)))
+    {
         return Ok((false, false));
     }
     let unpushed = Predicate::all([selected_by(logs, regexes)?, is_null(attribute(PUSHED_KEYS))]);

@@ -9,4 +9,4 @@ Found by independent testing. For OTLP logs without a severity, `count_over_time
 
 **Fix.** They are now *derived* labels, as are parsed ids: filters see them, parsers overwrite them, and a series has one only if the query names it. `_types` already marks them, so stored rows are cured too.
 
-**Cost.** A query with a parser makes one more count, of the logs that were not pushed. If there are any, it reads all their attributes, since the mark goes by a key's place. The fields of loaded lines have no mark, and [still split series](../N-fields-of-lines-split-series.md).
+**Cost.** A query with a parser, or with series of every label, makes one more count, of the logs that were not pushed. If there are any, it reads all their attributes, since the mark goes by a key's place. The fields of lines have no such mark, and are [known otherwise](../N-fields-of-lines-split-series.md).

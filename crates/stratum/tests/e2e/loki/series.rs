@@ -3,7 +3,11 @@
 use serde_json::{Value, json};
 
 use super::{data, earlier, lines, push, request, vector};
-use crate::{bed::Bed, records::SECOND, removal::call};
+use crate::{
+    bed::{BINARY, Bed},
+    records::SECOND,
+    removal::call,
+};
 
 /// The lines are a second apart.
 async fn push_lines(bed: &Bed, app: &str, lines: &[&str]) {
@@ -67,16 +71,73 @@ async fn what_stratum_derived_splits_no_series_unless_it_is_named() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "1 1")]
-async fn known_issue_the_fields_of_a_line_split_its_series() {
-    let bed = Bed::single().await;
-    let body = "{\"msg\":\"failed\",\"order\":1}\n{\"msg\":\"failed\",\"order\":2}\n";
-    let sent = bed.client(0).post("/api/v1/lines?service=pay").body(body);
-    assert_eq!(call(sent).await.0, 200);
+async fn the_fields_of_a_line_split_no_series_but_attributes_that_were_sent_do() {
+    let (bed, folder) = (Bed::single().await, tempfile::tempdir().unwrap());
+    let client = bed.client(0);
+    let lines = [1, 2].map(|it| {
+        let trace = format!("{it}").repeat(32);
+        json!({ "time": earlier() / SECOND + it, "msg": "failed in 12ms", "took": "long", "order": it, "trace_id": trace })
+    });
+    let text = format!("{}\n{}\n", lines[0], lines[1]);
+    let sent = |service| {
+        client
+            .post(&format!("/api/v1/lines?service={service}"))
+            .body(text.clone())
+    };
+    assert_eq!(call(sent("sent")).await.0, 200);
     assert_eq!(
-        values(&bed, r#"count_over_time({service_name="pay"} [2h])"#).await,
-        "2"
+        call(sent("keyed").header("Idempotency-Key", "1")).await.0,
+        200
     );
+    let file = folder.path().join("loaded.log");
+    std::fs::write(&file, &text).unwrap();
+    let mut load = tokio::process::Command::new(BINARY);
+    load.env_clear()
+        .env("HOME", folder.path())
+        .arg("ingest")
+        .arg(file);
+    let loaded = load
+        .args(["--service", "loaded", "--url", client.url()])
+        .output()
+        .await
+        .unwrap();
+    assert!(loaded.status.success(), "{loaded:?}");
+    for service in ["sent", "keyed", "loaded"] {
+        for (stages, function, expected) in [
+            ("", "count", "2"),
+            ("| order > 1", "count", "1"),
+            ("| pattern `<_> in <took>ms` | unwrap took", "sum", "24"),
+        ] {
+            let query =
+                format!(r#"{function}_over_time({{service_name="{service}"}} {stages} [2h])"#);
+            assert_eq!(values(&bed, &query).await, expected, "{query}");
+        }
+    }
+
+    // These have `_name` too, since they state no time.
+    let pair = |key: &str, text: &str| json!({ "key": key, "value": { "stringValue": text } });
+    let log = |pod, uid: Option<&str>| {
+        let attributes = [
+            Some(pair("pod", pod)),
+            uid.map(|it| pair("log.record.uid", it)),
+        ];
+        let observed = uid.map_or(0, |_| earlier());
+        json!({ "observedTimeUnixNano": observed, "attributes": Vec::from_iter(attributes.into_iter().flatten()) })
+    };
+    let logs = [
+        log("a", None),
+        log("b", None),
+        log("c", Some("1")),
+        log("d", Some("2")),
+    ];
+    let resource = json!({ "attributes": [pair("service.name", "otlp")] });
+    let group = json!({ "resource": resource, "scopeLogs": [{ "logRecords": logs }] });
+    let export = client
+        .post("/v1/logs")
+        .json(&json!({ "resourceLogs": [group] }));
+    assert_eq!(call(export).await.0, 200);
+    let query = r#"count_over_time({service_name="otlp"} [3h] offset -1h)"#;
+    assert_eq!(values(&bed, query).await, "1 1 1 1");
 }
 
 #[tokio::test]
