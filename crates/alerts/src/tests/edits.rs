@@ -602,3 +602,18 @@ async fn a_wait_goes_on_through_an_edit_only_as_far_as_the_new_condition_has_hel
         assert_eq!(start, began, "{service} above {above}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn known_issue_a_regrouping_forgets_a_group_that_has_neither_rows_nor_a_label_left() {
+    let world = World::new(&[("cart", -99..900), ("pay", -99..50)]);
+    world.conditions.lock().retention_seconds = Some(100);
+    let _node = world.start("a");
+    for (field, until) in [("service", 200), ("host", 300)] {
+        let query = format!("| stats count() by {field}");
+        (world.save("quiet", json!({ "query": query, "below": 1 }))).await;
+        world.until(until).await;
+    }
+    assert_eq!(world.heard(), ["firing quiet pay", "resolved quiet pay"]);
+    let summary = world.notices()[1]["annotations"]["summary"].take();
+    assert_eq!(summary, "no longer watched, though it has not come back");
+}

@@ -216,3 +216,12 @@ async fn searches_that_fail_now_and_then_do_not_put_a_page_for_silence_off() {
     }
     assert_eq!(world.heard(), ["firing quiet dead"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn known_issue_an_outage_of_writes_that_fails_no_search_pages_a_healthy_service() {
+    let world = world_with_an_outage_of_writes(5);
+    world.save("quiet", json!({ "below": 1 })).await;
+    let _node = world.start("a");
+    world.until(300).await;
+    assert!(world.heard().contains(&"firing quiet pay".into()));
+}
