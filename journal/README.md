@@ -62,6 +62,7 @@ These eight, in order, explain why Stratum has its shape.
 | [following-by-patterns.md](following-by-patterns.md) | why the follower no longer guesses at rotated names, and when it asks for a pattern |
 | [an-id-for-each-line.md](an-id-for-each-line.md) | the node joins the lines of a stack trace, after it has decided which are new |
 | [stack-traces.md](stack-traces.md) | joining lines into one log, without storing a line of a growing file twice |
+| [one-open-log-for-each-writer.md](one-open-log-for-each-writer.md) | giving a crash its own service, time and level |
 | [trace-ids-of-logs.md](trace-ids-of-logs.md) | one reader of traces' ids for every input |
 | [logs-without-line-feeds.md](logs-without-line-feeds.md) | reading JSON arrays and lines that end in a return, without moving any other line's uid |
 | [input-speed.md](input-speed.md) | where the time of `stratum ingest`, a long `stratum search` and the parser goes |

@@ -17,6 +17,32 @@ Found on release 0.3, or while its bugs were fixed. VA are of kinds that people 
 | [WG4](fixed/WG4-a-repeated-line-freezes-a-node.md) | The retry of one repeated line freezes a node | fixed |
 | [WL3](fixed/WL3-a-full-link-finishes-no-request.md) | After a surge, all bodies share the link and none ends in time | fixed |
 | [WL4](fixed/WL4-a-retry-reads-the-ids-of-its-second.md) | A retry reads every page of the ids of its second | fixed |
+| [WF1](fixed/WF1-a-trace-joins-another-services-log.md) | One service's stack trace is stored in another's log | fixed |
+| [WF2](fixed/WF2-a-followed-crash-has-no-level.md) | A followed crash has no level after a warning | fixed |
+| [WF3](fixed/WF3-a-crash-joins-an-info-line-with-the-word-error.md) | A crash joins an INFO line that has the word `error` | fixed |
+| [WF4](fixed/WF4-a-crash-gets-the-time-of-a-line-hours-before.md) | A container's crash gets the time of a line from hours before | fixed |
+| [WF5](fixed/WF5-half-a-line-holds-a-crash-back.md) | The follower holds a crash back for an unrelated half line | fixed |
+| [WF6](fixed/WF6-an-error-line-vanishes-into-a-warning.md) | An `Error:` line vanishes into the warning before it | fixed |
+| [WF7](fixed/WF7-stdout-cuts-a-trace-on-stderr.md) | Lines on stdout cut a stack trace on stderr into several errors | fixed |
+| [WF8](fixed/WF8-dumps-are-stored-as-errors.md) | Printed stacks and thread dumps are stored as errors | fixed, but for `exc_info` below WARNING, which cannot be told from a crash |
+| [WF9](fixed/WF9-a-kill-and-a-copytruncate-double-a-logs-start.md) | A kill and a `copytruncate` double the start of a log | fixed |
+| [WF10](fixed/WF10-a-line-that-is-rotated-within.md) | A line that the kubelet rotates a file within is never joined | fixed for the follower |
+| [WF11](fixed/WF11-pods-get-a-service-for-each-machine-or-pod.md) | Pods get a service for each machine, or each pod | fixed |
+| [WF12](fixed/WF12-each-frame-is-an-error-before-the-upgrade.md) | Below level 3, each frame of a stack trace is an error | fixed |
+| [WF13](fixed/WF13-a-trace-misses-logs-of-common-loggers.md) | A trace misses the logs of zap's console, winston and .NET | fixed |
+| [WF14](fixed/WF14-a-killed-follower-loses-a-deleted-pods-crash.md) | A killed follower loses the last lines of a deleted file | fixed |
+| [WF15](fixed/WF15-journalds-priority-is-lost.md) | journald's priority is lost once a shipper renames the message | fixed |
+| [WB4](fixed/WB4-a-bare-client-gets-a-204.md) | A bare client of Loki's route gets a 204 for logs that are not stored | fixed |
+| [XB1](fixed/XB1-pythons-syslog-tracebacks-are-cut.md) | Python's tracebacks over syslog are cut into lines | fixed |
+| [XB5](fixed/XB5-a-long-json-line-loses-its-service.md) | A long line of JSON is stored under another service | fixed |
+| [XB6](fixed/XB6-a-stop-stores-half-a-syslog-line.md) | A node's stop stores half a syslog line as a whole one | fixed |
+| [XB7](fixed/XB7-pm-and-some-offsets-are-ignored.md) | `p.m.` and two spellings of an offset are ignored | fixed |
+| [XB10](fixed/XB10-rsyslog-drops-lines-while-its-key-is-refused.md) | rsyslog drops its lines while its key is refused | fixed |
+| [XB12](fixed/XB12-a-lines-text-chooses-a-documents-service.md) | The text of a container's line chooses a bulk document's service | fixed |
+| [XB13](fixed/XB13-a-log-gets-the-span-of-another-trace.md) | A log gets the span of another trace | fixed |
+| [XB14](fixed/XB14-fluent-bit-resends-a-stored-batch.md) | Fluent Bit is told to resend a batch that was stored | fixed |
+| [KA17](fixed/KA17-a-race-in-a-polls-last-listing.md) | A race in a poll's last listing doubles a generation | fixed |
+| [J102](J102-alike-generations-within-2-s.md) | Generations that begin alike are doubled if they are rotated within seconds | open |
 | [KN133](fixed/KN133-registrars-read-more-each-minute.md) | At the full rate the registrars read more each minute | fixed |
 | [KN132](fixed/KN132-wide-retries-are-never-acknowledged.md) | Hundreds of wide retries are never acknowledged | fixed |
 | [KN131](fixed/KN131-a-dense-hour-is-cut-into-tiny-files.md) | The end of a dense hour makes tens of thousands of tiny files | fixed |

@@ -69,11 +69,10 @@ impl Run {
             .map(|it| it.split_once('\n').unwrap().1.trim_end())
             .collect_vec();
         let mut pending = Vec::new();
-        for writer in 0..if self.form == Form::Archive { 4 } else { 2 } {
+        let writers = if self.form == Form::Archive { 4 } else { 2 };
+        for (writer, may_crash) in may_crash.iter_mut().enumerate().take(writers) {
             let (text, is_error) = match self.below(6) {
-                0 | 1 if follows_pause || may_crash[writer] => {
-                    (crashes[self.below(crashes.len())], true)
-                }
+                0 | 1 if follows_pause || *may_crash => (crashes[self.below(crashes.len())], true),
                 0 => ("INFO GET /error 200", false),
                 1 => ("DEBUG done error=None", false),
                 2 => ("WARNING slow query", false),
@@ -88,7 +87,7 @@ impl Run {
                 _ => ("INFO paid", false),
             };
             // What follows a warning at once is that warning's own.
-            may_crash[writer] = !is_error && !text.starts_with("WARNING");
+            *may_crash = !is_error && !text.starts_with("WARNING");
             pending.push((
                 writer,
                 Some((text, is_error)),
