@@ -84,3 +84,17 @@ test("a search and the list of senders say whether logs are being lost now", asy
   await press(page, "Lift");
   await search.getByRole("note").getByText("That has ended").waitFor();
 });
+
+test("a rule names the mute that thins it, and its form warns of time that it never reads", async () => {
+  await send("watched", 1);
+  const rule = { query: "service:watched | stats count()", window: "1m", every: "1s", delay: "0s", above: 1e9 };
+  await cluster.save("alerts/Watched", rule);
+  const page = await open("/storage?tab=senders");
+  await press(page, "Choose watched");
+  await press(page, "Reject logs at info or below");
+  const rules = await open("/alerts");
+  await rules.getByRole("note").getByText("lacks the muted logs of watched").waitFor();
+  await rules.getByRole("link", { name: "Watched" }).click();
+  await rules.getByLabel("Every", { exact: true }).fill("5m");
+  await rules.getByRole("note").getByText("never reads the time between two windows").waitFor();
+});

@@ -73,7 +73,7 @@ export function Alerts() {
         />
         <Link
           className="button primary"
-          to={{ view: "alerts", params: { q: "level:error | stats count() by service" } }}
+          to={{ view: "alerts", params: { q: "level>=error | stats count() by service" } }}
         >
           New rule
         </Link>
@@ -89,6 +89,7 @@ export function Alerts() {
             <Link to={{ view: "alerts", params: { name } }}>{name}</Link>
             <span className="clip mono muted">{document.query}</span>
             <span className="grow rule-condition">{conditionOf(document)}</span>
+            <Muted of={statusOf(name)} />
             <span className="clip">{groupsOf(statusOf(name)?.firing ?? [])}</span>
           </li>
         ))}
@@ -119,6 +120,7 @@ function OneRule({ id, stored, status }: { id: string; stored?: api.Item<"alerts
       isNew={!params.name}
       badge={stored && <State of={status} rule={stored.document} />}
     >
+      <Muted of={status} />
       {status?.judged_from && (
         <p className="muted rule-note">
           Late records can still raise an alert in windows that end from{" "}
@@ -151,6 +153,18 @@ function conditionOf(rule: api.AlertRule): string {
 function groupsOf(firing: api.Alert[]): string {
   const named = firing.slice(0, GROUPS_NAMED_MAX).map((it) => Object.values(it.labels).join(" "));
   return (firing.length > named.length ? `${whole(firing.length)} groups, such as ` : "") + named.join(", ");
+}
+
+/** A mute can end an alert, or raise one for silence. */
+function Muted({ of }: { of?: api.RuleStatus }) {
+  const services = [...new Set(of?.muted?.map((it) => it.service))];
+  return (
+    services.length > 0 && (
+      <span className="clip bad" role="note">
+        lacks the muted logs of {services.join(", ")}
+      </span>
+    )
+  );
 }
 
 /** A count of no rows is 0, and the rule has judged that. Any other measure of no rows is nothing to judge. */

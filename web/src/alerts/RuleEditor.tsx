@@ -159,6 +159,11 @@ export function RuleEditor({ editing, draft, isNew, badge, children }: Props) {
             {LABELS.no_data}
           </label>
         </div>
+        {lengthMs(rule.window) > 0 && lengthMs(rule.window) < lengthMs(rule.every) && (
+          <p className="bad" role="note">
+            {LABELS.window} is shorter than {LABELS.every}, so this rule never reads the time between two windows.
+          </p>
+        )}
         <div className="rule-row">
           <textarea
             className="grow"

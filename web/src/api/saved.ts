@@ -64,6 +64,8 @@ export interface Alert {
 }
 
 export interface RuleStatus {
+  /** The mutes for which its last window may lack logs. */
+  muted?: { service: string }[];
   name: string;
   state: "failing" | "firing" | "pending" | "new" | "ok";
   no_data: boolean;
