@@ -7,12 +7,13 @@ Found by independent testing. Four writers with links of 4 MB/s got 25 times the
 
 **Cause.** Nothing limited the bodies that were arriving, since a slow one holds only the bytes that have come. A thousand at once each took 50 s, so all were given up and begun again. A refusal would not have helped, because it was sent only once the whole body had been received.
 
-**Fix.** While large bodies flow and none arrives within half a second, a tenant may have only as many under way as arrive in a quarter of the sender's timeout, and at least 64 (`ingest/src/arrivals.rs`). A gRPC call states that timeout, and over HTTP it is taken to be 30 s. A refusal for overload waits 50 ms for its body, and is then sent while a task reads on.
+**Fix.** While large bodies flow and none arrives within half a second, a tenant may have only as many under way as arrive in a quarter of the sender's timeout, and at least 64 (`ingest/src/arrivals.rs`). A gRPC call states that timeout, and over HTTP it is taken to be 30 s, once a sender has given up. A refusal for overload waits 50 ms for its body, and is then sent while a task reads on.
 
 | wrong guess | what showed it |
 |---|---|
 | The task that reads on can have the kernel drop the bytes, as the handler does | Read from the code. It runs beside hyper's task, so its count of what is left may be stale, and the next request on that connection would lose its first bytes. It copies them instead |
 | A refusal is cheap, so the limit can be what arrives in 2 s | Four real Collectors with a timeout of an hour sent 40 MiB over one link of 0.6 MB/s, in bodies of 100 kB. Those fit in the kernel's buffers, so a refused one crossed the link all the same: 105 MiB over HTTP, and 78 MiB over gRPC behind nginx. The limit now follows the timeout, and a patient sender is never refused for it |
+| Over HTTP, 30 s can always be assumed | The same Collectors over HTTP had not drained after 200 s, where the last release took 75 s. Now nothing is refused until a sender gives up, so a surge's first timeouts are not prevented |
 | One time suits every link | In the model, 1,000 senders whose own links take 5 s a body were held to a fraction of their rate, though the node's link was idle. A body is now allowed twice what it takes among few. Very slow ones take minutes to be let in together |
 | Every body that arrives shows room for one more | Equal bodies that begin together end together, and let in as many again however late they were. The model lost a seventh of the link. A late one now counts for less |
 | A body counts from its head on | Stalled uploads would keep their tenant's others out, and `bodies_that_have_only_begun_hold_little_memory` forbids that. Nothing is refused unless bytes are flowing |
