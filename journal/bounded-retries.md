@@ -38,8 +38,12 @@ A suspect is a file that the leader's sweep did not find whole, or on which any 
 
 A bound for each retry is none for a flood. If all share the link, all time out together, and behind a balancer the next try finds no verdicts. So a tenant's retries take turns, 16 MiB at a time. One that has begun reads to its end, and one whose turn does not come in 4 s is refused unread. That replaces the resuming of checks, and all state between tries.
 
+On real processes, 600 requests of one service each were sent again within 20 s to four writers, against a merged hour of 490 MB, with each GET held to 2 MB/s. All were verified against their rows and acknowledged within 56 s, after 1,130 refusals and 767 MB of reads. A lone one read 3.6 MB. That was one run, of a partly optimised build on a busy machine.
+
 The first version looked at all files of a batch before any retry went on. On a slow bucket that alone outlasted the senders, and no try got through. Files are now looked at in the order of the retries, until the same deadline.
 Its test first gave each read 2 s. That is more than the store's first attempts wait, so a footer took 6.5 s, and three reads in a row outlasted the 17 s that a sender is kept. On such a bucket a retry gets through only on a node that has its verdicts. The test uses 1 s.
+
+The catalog's simulation had lost its bound on what retries read. It now asserts that an unchanged retry seeks no row, that no row is sought twice in the same way, and that a request's searches are at most four for each of its rows.
 
 ## What it costs
 

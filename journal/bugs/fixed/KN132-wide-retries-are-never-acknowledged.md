@@ -14,4 +14,4 @@ A Collector's consumers each keep their request until it is acknowledged, so onc
 
 Two loops beside it are closed too. Retries take turns at their reads, so that a flood of narrow ones finishes the checks that it begins. And only acknowledged rows raise the limit on rows in flight, where failed flushes did too (`flushes_that_fail_do_not_raise_the_limit`).
 
-**Evidence.** The lone retry now takes 5 HEADs, and all 300 are acknowledged at their first try. After the lost replies, ingest has caught up within 10 s.
+**Evidence.** The lone retry now takes 5 HEADs, and all 300 are acknowledged at their first try. After the lost replies, ingest has caught up within 20 s, and so it has after a stall of the bucket.

@@ -314,7 +314,8 @@ fn check<F: Future<Output = ()> + Send + 'static>(
     // takeover would not be working.
     let unprobed = runs_with.remove("takeover before a probe").unwrap_or(0);
     assert!(runs.len() < 1000 || unprobed <= runs.len() / 100);
-    // Not every story has one. The workload asserts that no rows are read for new records.
+    // Not every story has one. The workload asserts that no rows are read for new records or an unchanged retry, and bounds
+    // what is sought for any other.
     runs_with.remove("count of a cut retry");
     assert!(runs.len() < 1000 || runs_with.keys().eq(&events));
 }
