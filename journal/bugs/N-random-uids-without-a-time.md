@@ -24,6 +24,7 @@ Four more stored bytes for each record, with the copy, and a hash of each id whe
 
 ## Still open
 The filters of a node with all roles and 256 MiB hold about five million such logs, and those of a catalog node with 16 GiB several billion. Beyond that, each batch reads the filters that do not fit, so acks again get slower as more are stored.
+A shard now also has [the memory of the shards that are on other nodes](fixed/KN133-registrars-read-more-each-minute.md), which moves that point for a store whose shards are spread.
 No exact index can tell that a random id is new without either some memory for each stored one, or a read. Merges rewrite each such id about eight times for each level, and commits are refused if they fall 256 segments behind.
 Set `time_unix_nano`, as `deploy/collector.yaml` does for the logs to which it gives uids, or use ULIDs or UUIDs of version 7.
 

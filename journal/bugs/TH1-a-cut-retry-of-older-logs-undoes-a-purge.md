@@ -30,4 +30,4 @@ A block without an identity, or of one log, costs a call to the leader if it is 
 - The inputs that cannot tell a sender of a rejection still leave out only what is certain.
 - A piece that shares one log with what was stored, and has an identity by its new logs, returns that log.
 
-**Outcome.** [One rule for retries](../one-rule-for-retries.md) ended the limits above. Every record that equals a tombstone is left out, on every input and among any neighbours. The cost has grown: every log without a uid from before the newest purged one costs its batch a call to the leader.
+**Outcome.** [One rule for retries](../one-rule-for-retries.md) ended the limits above. Every record that equals a tombstone is left out, on every input and among any neighbours. The cost has grown: every log without a uid from before the newest purged one costs its batch a call to the leader. `known_issue_a_purge_makes_older_logs_of_any_time_be_sought` in `stratum-ingest` shows that.
