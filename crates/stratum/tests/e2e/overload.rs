@@ -99,19 +99,14 @@ async fn bodies_that_have_only_begun_hold_little_memory() {
     );
 }
 
-/// As on a full link, each body keeps growing and none ends, and in time senders give up.
+/// As on a full link, each body keeps growing and none ends. Their senders state a timeout, so none need give up first.
 #[tokio::test]
 async fn a_node_on_which_many_bodies_crawl_refuses_another_before_it_is_sent() {
     let bed = Bed::start([node("ingest,catalog,query").flag("memory", "4GiB")]).await;
-    let head = "POST /v1/logs HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: 60000000\r\n\r\n";
+    let head = "POST /v1/logs HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nGrpc-Timeout: 30S\r\nContent-Length: 60000000\r\n\r\n";
     let (mut senders, mut reply) = (Vec::new(), [0; 1000]);
-    let mut gave_up = 0;
     let refused = loop {
-        assert!(gave_up < 300, "every body is let in");
-        if senders.len() >= 200 {
-            senders.remove(0);
-            gave_up += 1;
-        }
+        assert!(senders.len() < 300, "every body is let in");
         let mut sender = TcpStream::connect(bed.cluster.nodes[0].http())
             .await
             .unwrap();
