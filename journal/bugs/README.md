@@ -14,6 +14,7 @@ Found on release 0.3, or while its bugs were fixed. VA are of kinds that people 
 
 | | bug | state |
 |---|---|---|
+| [N](N-rare-seeds-fail-once-ids-are-lost.md) | Rare seeds of the simulation of lost ids fail | open |
 | [XA6](XA6-a-woken-leader-reports-sound-ids-as-lost.md) | A leader that wakes from a pause reports ids as lost | open |
 | [WG4](fixed/WG4-a-repeated-line-freezes-a-node.md) | The retry of one repeated line freezes a node | fixed |
 | [WL3](fixed/WL3-a-full-link-finishes-no-request.md) | After a surge, all bodies share the link and none ends in time | fixed |

@@ -1,6 +1,6 @@
 # WL3: After a surge, all bodies share the link and none ends in time
 
-- **State:** fixed, but refused tries still cost part of the link
+- **State:** fixed, but [refused tries still cost part of the link](../../../docs/known-issues.md)
 - **Test:** `arrivals::tests` in `stratum-ingest`; `overload::a_node_on_which_many_bodies_crawl_refuses_another_before_it_is_sent`; `a_reply_can_come_before_the_body_ends_and_the_next_request_is_whole` in `stratum-net`
 
 Found by independent testing. Four writers with links of 4 MB/s got 25 times their load for 20 s, from 4,096 consumers with a timeout of 30 s. Two minutes later the links were still full, and nothing was acknowledged.
@@ -18,7 +18,7 @@ Found by independent testing. Four writers with links of 4 MB/s got 25 times the
 | Every body that arrives shows room for one more | Equal bodies that begin together end together, and let in as many again however late they were. The model lost a seventh of the link. A late one now counts for less |
 | A body counts from its head on | Stalled uploads would keep their tenant's others out, and `bodies_that_have_only_begun_hold_little_memory` forbids that. Nothing is refused unless bytes are flowing |
 
-**Evidence.** The same surge now drains at six times the usual rate, and is over 110 s after it ended.
+**Evidence.** The same surge drained at four to six times the usual rate, in two runs. Those were made before the limit came to wait for a sender to give up, which only the model has tested. Real Collectors took early refusals over gRPC and HTTP, directly and behind nginx, and dropped nothing. The supplied settings drain 40 MiB in 75 s, and get no such refusal.
 
-**What is left.** Each refused try costs its first packets, and `Retry-After` is 2 s however many wait. With 4,096 requests of 200 kB in flight, acks fell to 208 in the worst ten seconds, from a best of 818. A sender that has put its whole body into the kernel's buffers saves nothing by an early reply.
+**What is left.** Each refused try costs its first packets, and `Retry-After` is 2 s however many wait. With 4,096 requests of 200 kB in flight, acks fell to 208 and to 41 in the worst ten seconds of those runs, from a best of 818. A sender that has put its whole body into the kernel's buffers saves nothing by an early reply.
 A longer `Retry-After` for large bodies would cure both, but the interface promises 2, and Python's SDK drops a batch that it cannot try again within 10 s.
