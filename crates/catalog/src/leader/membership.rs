@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    sync::Arc,
     time::Duration,
 };
 
@@ -27,7 +28,7 @@ pub struct Membership {
     own_address: String,
     heard: BTreeMap<String, (NodeInfo, Instant)>,
     /// By address, of those that have something to report.
-    strains: BTreeMap<String, StrainReport>,
+    strains: BTreeMap<String, Arc<StrainReport>>,
     /// When another node last showed that it gets the leader's answers, or else when the leader
     /// began.
     pub last_company: Instant,
@@ -58,7 +59,7 @@ impl Membership {
         &mut self,
         node: NodeInfo,
         in_touch: bool,
-        strain: Option<StrainReport>,
+        strain: Option<Arc<StrainReport>>,
         now: Instant,
     ) {
         match strain {

@@ -35,7 +35,7 @@ pub async fn follow(link: &Link) {
             node: link.node(),
             cursor: catch_up.as_ref().map(CatchUp::cursor),
             in_touch,
-            strain: link.strain.update(|it| it.report(asked)),
+            strain: link.strain.update(|it| it.report(asked)).map(Into::into),
             losses: losses.unwrap_or_default(),
         };
         let reply = link.try_call(&request, TIMEOUT).await;
