@@ -3,6 +3,9 @@
 - **State:** open
 - **Test:** [KN60](fixed/KN60-busy-programs-starve-queries.md) has those of the starvation below. The rest is a matter of rates, which no test without timings can show. The same goes for KN57, KN59 and KN73
 
+## The rate of writes
+It swung between 20,000 and 580,000 a second, and each peak left rows that queries had to scan. [That is cured](../storm-control.md), and `shedding::storm` in `ingest` holds it. The storm benchmark has not been run since, so the waits of queries stay open.
+
 ## What was tried
 A query that has used 400 ms moves to threads that run only on idle cores. The scheduler ages queries so that small ones cannot starve a large one, but the kernel knows nothing of that. So while panels fill the cores, large queries get nothing, and keep their places.
 A cure ran all queries in front for 10 s whenever those threads had got under a tenth of what they had work for.

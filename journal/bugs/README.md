@@ -47,6 +47,13 @@ Found on release 0.3, or while its bugs were fixed. VA are of kinds that people 
 | [J102](J102-alike-generations-within-2-s.md) | Generations that begin alike are doubled if they are rotated within seconds | open |
 | [KN133](fixed/KN133-registrars-read-more-each-minute.md) | At the full rate the registrars read more each minute | fixed |
 | [KN132](fixed/KN132-wide-retries-are-never-acknowledged.md) | Hundreds of wide retries are never acknowledged | fixed |
+| [XA4](XA4-late-logs-leave-a-busy-store-without-timelines.md) | A few late logs leave a busy store without timelines | open |
+| [HD4, HD5, HD6](HD4-what-grows-with-a-month-at-the-design-load.md) | Summaries, entries and sweeps outgrow a month at the design load | open |
+| [HD1](fixed/HD1-each-poll-of-the-status-plans-the-day.md) | Each poll of the status plans the whole day | fixed |
+| [HD7](fixed/HD7-unknown-objects-hold-up-every-purge.md) | 100,000 unknown objects hold up every purge | fixed |
+| [WL7, KA10](fixed/WL7-restarts-set-sound-indexes-aside.md) | Restarts set sound indexes aside for a week | fixed |
+| [HD9](fixed/HD9-a-marked-merge-stops-live-merges.md) | A merge that has failed before stops live merges | fixed |
+| [WL12](fixed/WL12-the-benchmark-calls-right-answers-wrong.md) | The main benchmark calls right answers wrong under overload | fixed |
 | [KN131](fixed/KN131-a-dense-hour-is-cut-into-tiny-files.md) | The end of a dense hour makes tens of thousands of tiny files | fixed |
 | [KN130](KN130-a-node-aborts-as-it-exits.md) | A node can abort as it exits | open; release 0.3 has it too |
 | [KN129](fixed/N-masking-misses-some-notations.md) | Masking missed three notations | fixed |

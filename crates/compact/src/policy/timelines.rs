@@ -197,6 +197,28 @@ mod tests {
         assert!(most <= 20 && per_hour <= 500 && rewrites <= 1.1);
     }
 
+    /// The store has taken 20,000 rows a second for a minute, and a merge has joined them with a few late ones.
+    #[test]
+    #[should_panic(expected = "a busy store gets no timeline")]
+    fn known_issue_late_rows_hide_that_a_store_is_busy() {
+        let now = TODAY + 2 * HOUR;
+        let wants_one = |span: Nanos| {
+            let times = TimeRange {
+                min: now - span,
+                max: now,
+            };
+            let file = Arc::new(Entry {
+                rows: 1_200_000,
+                times: times.into(),
+                ..made_up_file(0, 1)
+            });
+            let entries = |kind, _| (kind == Kind::Data).then(|| file.clone()).into_iter();
+            wants_timeline(&Job::new(Step::Summarize, &[&file]), now, entries)
+        };
+        assert!(wants_one(MINUTE));
+        assert!(wants_one(HOUR), "a busy store gets no timeline");
+    }
+
     #[test]
     fn timelines_are_dropped_on_their_ninth_day() {
         let mut store = Store::default();
