@@ -33,3 +33,7 @@ Measured over the last one or two seconds, as services' rates are, the ceiling g
 - Where the ceiling binds, requests of over 32 KiB are refused whatever their service.
 - The debt is no longer 0 on compactors that are nearly full and keep up.
 - The first seconds of a surge still get in, since it takes 3 to 5 s to be felt.
+
+## On real processes
+
+One ingester was offered 250,000 records a second for three minutes, beside a compactor of two cores, lightly optimised and on a busy machine. The debt rose to 13 s in 45 s, and then stayed between 9 and 14. Acks were 65,000 to 286,000 a second in means of 5 s, so **that run shows a level debt and no level rate.** Other work shared the compactor's cores, which may explain it. The last release was not run beside it.

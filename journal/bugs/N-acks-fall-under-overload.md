@@ -147,3 +147,7 @@ one count of 108, asked 2 s after its node had lost the bucket, got a 504 at 5 s
 
 **A flood of large retries (KN61).** [The storm with 8M records in flight for each sender](../admission.md#a-storm-at-half-of-the-capacity) was run once more, with `--records 1M`. This time every sender got all its acks, after over 65,000 failed attempts.
 The run was cut off at 340 s, after that and before its report, with a compaction backlog of 704. So the flood drains, but what its refusals cost was not measured.
+
+## After the debt was counted from the ack
+Release 0.4, fully optimised and on eight cores of its own, **failed** with seed 11001, at 72%. A lightly optimised build with [the new control](../storm-control.md) passed with that seed, at 80,000 of a peak of 67,000 a second, on a busy machine.
+That shows no cure: the debt plays no part in this scenario, and a slower build spends less of its core on refusals. It stays open.
