@@ -16,4 +16,4 @@ Independent testing then showed it on one machine, and in a simulation found it 
 Late files have pools of their own, cuts have a floor, the densest ranges merge each quarter of an hour, and an hour settles a range at a time. [hours.md](../../hours.md) has the options and the figures.
 
 ## Cost
-Until its day ends, an instant of a quiet service lies in 4 to 9 files where it lay in 3, since late rows no longer join their hour's files.
+Until its day ends, an instant of a quiet service lies in about 5 files, and up to 10, where it lay in 3, since late rows no longer join their hour's files.
