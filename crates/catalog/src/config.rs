@@ -35,6 +35,8 @@ pub struct Config {
     pub new_store: Settings,
     /// Likewise. Only tests choose a lower one. Once the node has started, it is the manifest's.
     pub new_store_level: Level,
+    /// Of the secret of masking. It is the manifest's once the node has started.
+    pub masking_checksum: Option<u64>,
     /// Otherwise a place that holds no store is an error.
     pub may_create_store: bool,
     /// Whether it creates none at a place whose name may be a slip for another store's.
@@ -68,6 +70,7 @@ impl Default for Config {
             holds_files: true,
             new_store: Settings::default(),
             new_store_level: Level::NEWEST,
+            masking_checksum: None,
             may_create_store: true,
             refuses_slips: false,
             may_raise_format: true,

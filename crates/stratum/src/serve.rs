@@ -454,6 +454,7 @@ impl Server {
             new_store: store_settings::for_new_store(flags, id_memory_bytes, store),
             spread_ids_above: flags.spread_ids_above,
             new_store_level: Level::NEWEST,
+            masking_checksum: None,
             logged_ids_max: stratum_catalog::Config::default().logged_ids_max,
             id_memory_bytes: id_memory_bytes as usize,
             merge_memory_bytes: flags

@@ -70,6 +70,7 @@ impl Catalog {
         };
         // Another release may have created the store, and died before it led.
         config.new_store_level = manifest.level();
+        config.masking_checksum = Some(manifest.masking_checksum());
         if !config.may_raise_format && manifest.level() < Level::OLDEST_WRITTEN {
             config.may_lead = false;
         }

@@ -53,6 +53,7 @@ pub struct Sequencer {
     /// Whether the last version did.
     pub has_logged_files: bool,
     pub settings: Settings,
+    pub masking_checksum: Option<u64>,
     pub has_more_to_expire: bool,
     /// Whether the next step must write a version, though nothing has changed.
     pub must_write: bool,
@@ -125,6 +126,9 @@ impl Sequencer {
         transaction.include(ids.seal());
         if self.state.head().epoch != epoch {
             transaction.migrate();
+        }
+        if let Some(checksum) = self.masking_checksum {
+            transaction.note_secret(checksum);
         }
 
         let tick = Tick {

@@ -157,6 +157,7 @@ pub async fn lead(
             carried_files: carried_files.clone(),
             has_logged_files: !logged.is_empty(),
             settings: context.settings,
+            masking_checksum: context.config.masking_checksum,
             has_more_to_expire: false,
             // So that every file from now on is newer than a copy made while no node ran.
             must_write: is_cold || !is_copied || is_recovered || owes_a_copy || is_older,

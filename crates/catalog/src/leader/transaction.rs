@@ -263,6 +263,13 @@ impl Transaction {
         Ok(())
     }
 
+    /// So that a recovery can tell whether its manifest has the secret of masking that this cluster uses.
+    pub fn note_secret(&mut self, checksum: u64) {
+        if self.head.level >= Level::SECRET_CHECKSUM {
+            (self.head.write_rules).note_secret(checksum, self.head.version);
+        }
+    }
+
     /// Brings an older store up to what this release writes. It is for a leader's first version, once
     /// the operations of the last leader have been decided: their senders may know no such level.
     pub fn migrate(&mut self) {

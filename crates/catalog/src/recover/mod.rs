@@ -72,10 +72,10 @@ use crate::{
 const CLOCK_WAIT_MAX: Duration = Duration::from_secs(3);
 /// How far versions must be ahead of the time to skip by chance, and how far they then skip at most.
 const SKIPS: Range<u64> = 60_000_000..1 << 40;
-const MASKING_SECRET_LOST: &str = "more than its catalog is lost: both copies of cluster/charter.json are gone, \
-    and with them the secret of masking. Without it, a tenant that has masked would have its retries stored \
+const MASKING_SECRET_LOST: &str = "more than its catalog is lost: cluster/charter.json is gone, or does not have \
+    the secret of masking that the store last used. Without it, a tenant that has masked would have its retries stored \
     twice, and its purged records back. Nothing has been changed. Put that object back, from a backup or an \
-    earlier version, and run this again. Otherwise run it with --keep-all";
+    earlier version since masking began, and run this again. Otherwise run it with --keep-all";
 
 /// Fails if a node leads the store.
 pub async fn recover(
@@ -111,8 +111,8 @@ pub(crate) async fn recover_in(
                 .last_commit
                 .is_sole_account_of(leadership.version_min)
             && in_doubt != InDoubt::KeepAll;
-        let has_lost_masking_secret =
-            manifest.is_none() && surviving.write_rules().has_ever_masked();
+        let checksum = manifest.as_ref().map(ClusterManifest::masking_checksum);
+        let has_lost_masking_secret = surviving.write_rules().lacks_its_secret(checksum);
         if has_lost_masking_secret && in_doubt != InDoubt::KeepAll {
             return Err(CatalogError::Unusable(MASKING_SECRET_LOST.into()));
         }

@@ -300,6 +300,9 @@ impl<'a> Rebuilt<'a> {
         if !surviving.last_commit.is_current {
             self.recovery.lifted_mutes = write_rules.lift_mutes(now, version);
         }
+        if !surviving.last_commit.is_current && level >= Level::WRITE_RULES {
+            write_rules.assume_masked(live.iter().map(|it| &it.object.tenant), version);
+        }
         self.recovery.masking_tenants = write_rules.masking_tenants();
         let mut state = leader::empty_state(context, now);
         for (entry, id) in live.iter().zip(0..) {

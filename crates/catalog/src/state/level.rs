@@ -58,6 +58,8 @@ impl Level {
     pub const UNALTERED_IDS: Self = Self(4);
     /// The write rules of all tenants together may pass 128 KiB. An earlier leader would forget mutes to get below that.
     pub const RULES_OF_ANY_SIZE: Self = Self(4);
+    /// The write rules say which secret has sealed the ids. An earlier leader would drop that.
+    pub const SECRET_CHECKSUM: Self = Self(4);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
     pub const NEWEST: Self = Self(4);
 

@@ -25,8 +25,10 @@ pub struct WriteRules {
     pub since: Version,
     /// In the order of the tenants.
     tenants: Vec<(Tenant, Arc<TenantRules>)>,
+    /// Of the secret by which the last leader's cluster sealed ids, once any tenant has masked.
+    secret_checksum: Option<u64>,
 }
-message!(WriteRules { 1 since, 2 tenants });
+message!(WriteRules { 1 since, 2 tenants, 3 secret_checksum });
 
 /// Those of one tenant.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -63,6 +65,38 @@ impl WriteRules {
     /// Whether any tenant's ids depend on the secret of masking.
     pub fn has_ever_masked(&self) -> bool {
         (self.tenants.iter()).any(|it| it.1.masking_since > Version(0))
+    }
+
+    /// Whether stored ids are known to depend on another secret of masking than that of this checksum, or than none.
+    pub fn lacks_its_secret(&self, checksum: Option<u64>) -> bool {
+        self.has_ever_masked()
+            && (checksum.is_none() || self.secret_checksum.is_some_and(|it| Some(it) != checksum))
+    }
+
+    /// Says in this `version` which secret seals ids from now on.
+    pub fn note_secret(&mut self, checksum: u64, version: Version) {
+        if self.secret_checksum != Some(checksum) && self.has_ever_masked() {
+            (self.secret_checksum, self.since) = (Some(checksum), version);
+        }
+    }
+
+    /// For a recovery to this `version` that may not have the last rules. Such a tenant's retries are then sought both
+    /// sealed and unsealed, which is right whether or not it has masked.
+    pub fn assume_masked<'a>(
+        &mut self,
+        tenants: impl Iterator<Item = &'a Tenant>,
+        version: Version,
+    ) {
+        for tenant in tenants {
+            let at = self.place_of(tenant).unwrap_or_else(|at| {
+                self.tenants.insert(at, (tenant.clone(), Arc::default()));
+                at
+            });
+            if self.tenants[at].1.masking_since == Version(0) {
+                Arc::make_mut(&mut self.tenants[at].1).masking_since = Version(1);
+                self.since = version;
+            }
+        }
     }
 
     /// Makes it in this `version`.

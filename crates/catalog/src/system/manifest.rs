@@ -71,6 +71,12 @@ impl ClusterManifest {
         (self.masking_secret.clone()).unwrap_or_else(|| blake3::Hash::from(derive()).to_string())
     }
 
+    /// It tells one secret of masking from another, and gives neither away.
+    pub fn masking_checksum(&self) -> u64 {
+        let key = blake3::derive_key("stratum masking checksum", self.masking_secret().as_bytes());
+        u64::from_le_bytes(key.as_chunks().0[0])
+    }
+
     /// Either copy, whatever else is in the store.
     pub async fn find(bucket: &dyn Bucket) -> Result<Option<Self>> {
         match (

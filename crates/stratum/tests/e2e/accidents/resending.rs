@@ -490,3 +490,48 @@ async fn lines_of_two_histories_that_are_equal_to_the_nanosecond_are_both_kept()
     let kept = bed.count("logs WHERE body = 'equal'").await;
     assert_eq!(kept, 2);
 }
+
+/// Nothing that is left says that the ids and the tombstones are sealed.
+#[tokio::test]
+async fn a_tenant_that_has_masked_keeps_its_purges_when_the_write_rules_are_lost() {
+    let logs = (0..20).map(|number| LogRecord {
+        attributes: attributes(&[("log.record.uid", &number.to_string())]),
+        ..log(
+            0,
+            &format!(
+                "4111111111111111 {}",
+                ["forget", "keep"][usize::from(number >= 5)]
+            ),
+        )
+    });
+    let export = logs_of("pay", logs);
+    let story = async |bed: &Bed| {
+        let mask = async |cards: bool| {
+            let request = bed
+                .client(0)
+                .put("/api/v1/masking")
+                .json(&serde_json::json!({ "cards": cards }));
+            assert_eq!(crate::removal::call(request).await.0, 200);
+        };
+        mask(true).await;
+        bed.store(&export).await;
+        let request = serde_json::json!({ "query": "forget", "from": "now-1d" });
+        let (_, purge) =
+            crate::removal::call(bed.client(0).post("/api/v1/purges").json(&request)).await;
+        crate::removal::until_purge_is(bed, &purge, "erased").await;
+        mask(false).await;
+    };
+    let store = going_on(&Objects::new(), "all", story).await;
+    let lost = [
+        "catalog/",
+        "commits/",
+        "data/commits/",
+        "checkpoints/",
+        "spare/",
+    ];
+    let mut bed = holding(&without(&store, &lost)).await;
+    assert_eq!(run(&bed, "recover", &["--keep-all"]).await.0, 3);
+    bed.cluster.start_stopped().await.unwrap();
+    send_all(&bed, &[export]).await;
+    assert_eq!(bed.count("logs").await, 15);
+}

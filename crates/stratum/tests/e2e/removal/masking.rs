@@ -456,6 +456,13 @@ async fn masking_outlasts_a_paused_node_a_new_leader_a_recovery_and_a_restore() 
     check(&bed, 0, 3).await;
     lose_both_copies(&mut bed).await;
     check_recovery(&bed, &["--keep-all"], 3);
+
+    // The manifest is there now, with another secret. That is news until a node has led with it.
+    check_recovery(&bed, &[], 1);
+    check_recovery(&bed, &["--keep-all"], 3);
+    bed.cluster.start_stopped().await.unwrap();
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    check_recovery(&bed, &[], 0);
 }
 
 #[tokio::test]
