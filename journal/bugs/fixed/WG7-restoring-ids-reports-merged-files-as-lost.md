@@ -1,0 +1,10 @@
+# WG7: Restoring lost ids reports merged files as lost
+
+- **State:** fixed
+- **Test:** none in the project. It takes a merge and its deletions within a restore, which a script from outside arranges with 150 files and a slow bucket
+
+Found by independent testing. While an ingester restored lost ids from rows, a compactor merged those files and the leader deleted them. The ingester logged a loss, and counted it for `StratumDamagedData`.
+
+**Cause.** `give_back` listed the files once, and reported any that it could not read.
+
+**Fix.** It lists them again after a failed read, and reports the file only if that is still live, as the search for stored rows does. Otherwise it goes on with the files that it has not done. It costs one call to the leader for each such failure.
