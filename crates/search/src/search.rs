@@ -152,17 +152,24 @@ impl Search {
     /// columns. Only plain tests of the main columns are as they were. Version 2 changes steps, relations,
     /// comparisons, and what is found in a column of JSON. Version 3 changes steps, relations, durations,
     /// numbers, ids and wildcards.
-    pub fn language_version(&self) -> u32 {
+    ///
+    /// It also changes the order of spans without an end, and takes the `*` that `a != b` implies for a wildcard. Release
+    /// 0.4 does not count the first, and counts the second. So each gets the number that the other nodes give it, which
+    /// differs if the store's level says that those `may_be_of_0_3`.
+    pub fn language_version(&self, may_be_of_0_3: bool) -> u32 {
         let mut statements = [&self.statement].into_iter().chain(&self.added);
         let is_read_anew = |term: &Term| {
             let is_numeral = |it: char| it.is_ascii_hexdigit() || "-.".contains(it);
-            let has_quotes = term.at.len() > term.value.chars().count();
+            let is_implied =
+                may_be_of_0_3 && term.value == "*" && term.form == crate::syntax::Form::Word;
+            let has_quotes = term.at.len() > term.value.chars().count() && !is_implied;
             term.value.contains('*') && has_quotes
                 || term.value.contains(|it: char| it.is_ascii_digit())
                     && term.value.chars().all(is_numeral)
         };
         if statements.any(|it| !it.steps.is_empty())
             || self.has_relations()
+            || may_be_of_0_3 && self.signal == Signal::Spans
             || self.filters().flat_map(Query::terms).any(is_read_anew)
             || compares(self.predicate(), &|it| it.is(Fixed::Duration))
         {

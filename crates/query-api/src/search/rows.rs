@@ -224,7 +224,8 @@ pub(super) async fn read_page(
         )));
     }
     let asked = cursor.map_or(context.times, |cursor| cursor.asked);
-    let language_version = context.search.language_version();
+    let may_be_of_0_3 = context.catalog.level() == stratum_catalog::Level::OLDEST_WRITTEN;
+    let language_version = context.search.language_version(may_be_of_0_3);
     if let Some(cursor) = cursor {
         if cursor.language_version != language_version {
             let message = "this cursor is of another search, or of a release that reads this one differently: start again without it";

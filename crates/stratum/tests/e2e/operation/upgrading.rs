@@ -9,7 +9,8 @@ use std::{
 };
 
 use futures::future::join_all;
-use serde_json::Value;
+use opentelemetry_proto::tonic::logs::v1::LogRecord;
+use serde_json::{Value, json};
 use stratum_lab::{
     client::{Ack, Fleet},
     cluster::{Cluster, NodeSpec, Store},
@@ -21,7 +22,8 @@ use super::samples::{check_answers, manifest, objects_of, read_sample, restore, 
 use crate::{
     bed::{BINARY, Bed, TIMEOUT, eventually, node, status_of},
     real_data,
-    records::{CENSUS, attributes, census_of, log, logs_of, now, numbered},
+    records::{CENSUS, attributes, census_of, log, logs_of, now, numbered, span, spans_of},
+    removal::call,
 };
 
 const BATCH_RECORDS: u64 = 50;
@@ -250,6 +252,41 @@ async fn a_forwarders_retry_doubles_no_log_beside_a_record_over_1_mib() {
     bed.cluster.start_stopped().await.unwrap();
     let cut = "logs WHERE service LIKE '%true' AND attributes['stratum.truncated'] IS NOT NULL";
     assert_eq!(bed.count(cut).await, 4);
+}
+
+/// Release 0.3 orders spans without an end otherwise, so its count of the rows of one time would be wrong here.
+#[tokio::test]
+async fn a_cursor_goes_on_in_the_other_release_unless_that_orders_the_rows_otherwise() {
+    for (old, of_spans) in [(release_0_3(), 410), (release_0_4(), 200)] {
+        let Some(old) = old else { continue };
+        let mut bed = Bed::stopped([node("all")]);
+        bed.cluster.nodes[0].binary = old;
+        bed.cluster.start_stopped().await.unwrap();
+        bed.cluster.add(node("all")).unwrap();
+        bed.cluster.start_stopped().await.unwrap();
+        let (time, attributes) = (now(), attributes(&[("env", "prod")]));
+        let logs = (0..3).map(|it| LogRecord {
+            attributes: attributes.clone(),
+            ..log(time + it, "paid")
+        });
+        bed.store(&logs_of("cart", logs)).await;
+        bed.store(&spans_of("cart", (1..4).map(|it| span(1, it, "pay", time))))
+            .await;
+        for (query, signal, status) in [
+            ("env != dev", "logs", 200),
+            ("service:cart", "spans", of_spans),
+        ] {
+            for (first, second) in [(0, 1), (1, 0)] {
+                let mut search = json!({ "query": query, "signal": signal, "limit": 1 });
+                let page = async |node, search: &Value| {
+                    call(bed.client(node).post("/api/v1/search").json(search)).await
+                };
+                search["cursor"] = page(first, &search).await.1["next"].take();
+                assert!(search["cursor"].is_string());
+                assert_eq!(page(second, &search).await.0, status, "{query}");
+            }
+        }
+    }
 }
 
 #[tokio::test]
