@@ -3,7 +3,6 @@
 What testers and reviewers saw or suspected after c796b1d, and what nobody has yet reproduced with a test or ruled out. Those that could lose data or answer wrongly come first.
 
 **Seen, with no test**
-- One run logged a false "missing" file, probably because the disk of `data/` was unmounted and mounted again within one read.
 - Where files have no time of birth, `stratum ingest` doubles more copies, mirrors and archives that kept their time. With `TMPDIR` on bindfs, seven tests of the loader of 9246220c failed for that, all for doubled lines. They passed on ext4 and tmpfs.
 - In random set operations, `-(time - time::date)` and an output with the name of another column now and then got a 400 in DataFusion's words. `f = 1 OR …` with 300 terms over a subquery takes seconds to plan, and took 0.1 s on c796b1d.
 - Once, on a very busy machine, a leader that had lost its peers was ready for 5.45 s ([seed 74050](lab-runs.md)).

@@ -398,9 +398,10 @@ impl ObjectStore for Folder {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         let is_head = options.head;
-        let found = self.files.get_opts(path, options).await;
+        let mut found = self.files.get_opts(path, options.clone()).await;
         if found.is_err() {
-            self.root.confirm().await?;
+            // The folder may have been away during that try, and be back by now.
+            found = self.in_place(self.files.get_opts(path, options)).await;
         }
         if is_head || is_waited_for(path) {
             return found;
@@ -486,6 +487,35 @@ mod tests {
     use super::*;
 
     pub static SYNCED: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
+
+    #[test]
+    fn a_file_is_not_missing_if_its_folder_was_away_only_during_the_read() {
+        let dir = tempfile::tempdir().unwrap();
+        let [path, moved] = ["store", "moved"].map(|name| dir.path().join(name));
+        let (folder, file) = (
+            Folder::open(path.to_str().unwrap()).unwrap(),
+            Path::from("data/file"),
+        );
+        // With one thread for them, blocking calls run in turn.
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime
+            .enable_all()
+            .max_blocking_threads(1)
+            .build()
+            .unwrap();
+        runtime.block_on(async {
+            folder.put(&file, "rows".into()).await.unwrap();
+            let (resume, paused) = std::sync::mpsc::channel();
+            tokio::task::spawn_blocking(move || paused.recv());
+            fs::rename(&path, &moved).unwrap();
+            let mut read = std::pin::pin!(folder.get(&file));
+            assert!(futures::poll!(&mut read).is_pending());
+            resume.send(()).unwrap();
+            let put_back = tokio::task::spawn_blocking(move || fs::rename(moved, path));
+            put_back.await.unwrap().unwrap();
+            assert_eq!(read.await.unwrap().bytes().await.unwrap(), "rows");
+        });
+    }
 
     #[tokio::test]
     async fn nothing_is_done_at_the_path_while_the_folder_is_elsewhere() {
