@@ -20,6 +20,8 @@ Those two and the first test were seen to fail without the fix. `a_held_copy_of_
 
 A key under `log-keys/` that cannot be deleted is emptied instead, which makes the logged files as unreadable.
 
+Syslog that a stopping node had left in the bucket held up every tenant's purges too, since its name does not say whose it is. The leader now reads the tenant from up to 64 such objects in a sweep. Any further or unreadable one still holds up all. `removal::erasure::a_purge_is_not_erased_while_syslog_that_a_node_left_has_the_secret` has one of another tenant.
+
 ## Cost
 An old checkpoint whose removal fails once stays until the next checkpoint is saved.
 

@@ -84,7 +84,7 @@ pub use catalog::{
 };
 pub use config::{Backlog, Config};
 pub use error::{CatalogError, Result};
-pub use leader::OnlyLogged;
+pub use leader::{OnlyLogged, tenant_of_left_syslog};
 pub use losses::{Candidates, Suspect};
 pub use protocol::{CarriedFile, NodeInfo, Rewrite, RowRange};
 pub use rebuild::{Lineages, RecoveryWarning, Upload};

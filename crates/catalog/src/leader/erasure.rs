@@ -8,7 +8,7 @@
 //! 2. A small file may also lie in its commit. So the keys of the metadata DB's logged files are deleted,
 //!    and older copies of commits must be gone, as must the [`Leftovers`]. A copy that the bucket refuses
 //!    to delete counts only if a file in it may have the rows. Syslog that a stopping node left in the bucket may be a
-//!    copy of them too, so the ingesters must have taken all of it. A backup's snapshot that its restore has
+//!    copy of them too, so the ingesters must have taken all of the tenant's. A backup's snapshot that its restore has
 //!    left goes too, since it has the documents and alerts of its time.
 //! 3. No query can read them any more, so each node empties its caches and says so in its heartbeats.
 
@@ -19,11 +19,10 @@ use std::{
 
 use parking_lot::Mutex;
 use stratum_model::{Entry, Kind, Nanos, ObjectName, PurgeState, Tenant, Version};
-use stratum_store::StoreFolder;
 
 use super::{
     carried_files::CarriedFiles, commit_copies::UndeletedCopies, commit_copy::CopyName,
-    context::Context, leadership::Leadership,
+    context::Context, leadership::Leadership, left_syslog,
 };
 use crate::{
     backup::folder::{Folder, Name},
@@ -78,7 +77,7 @@ impl Erasure {
             }
         }
         let copies = CopyName::list(&*context.bucket).await?;
-        let syslog = context.bucket.list(StoreFolder::Syslog.name()).await?;
+        let syslog = left_syslog::list(&*context.bucket).await?;
         let is_swept = |(entry, unlisted): &(Arc<Entry>, Version)| {
             let purge = &entry.object;
             let mut older = copies.iter().filter(|it| it.version < *unlisted);
@@ -90,7 +89,10 @@ impl Erasure {
             });
             let kept = leftovers.files.iter().find(|it| it.0 == purge.tenant);
             let kept = kept.map(|it| it.1.clone()).or(held.map(|it| it.path()));
-            let kept = kept.or(syslog.first().cloned());
+            let left = syslog
+                .iter()
+                .find(|it| it.1.as_ref().is_none_or(|it| *it == purge.tenant));
+            let kept = kept.or(left.map(|it| it.0.clone()));
             if let Some(path) = &kept {
                 tracing::warn!(%purge, path, "a purge cannot be erased while this file is unaccounted for: see docs/retention.md");
             }

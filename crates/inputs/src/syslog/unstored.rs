@@ -2,7 +2,7 @@
 //!
 //! 1. The node masks each, and puts it into the bucket, which needs no leader, as `cluster/syslog/<its idempotency key>`.
 //! 2. Any node that takes syslog stores it under that key, and then deletes it. So do other ingesters while a
-//!    purge waits, since none is erased before the folder is empty.
+//!    purge waits, since none is erased while the folder has any of its tenant.
 //!
 //! If the bucket does not take it either, it goes into the `spool`, and from there to step 1: before the node
 //! ends, or after its next start.
@@ -39,7 +39,8 @@ const LEAVING_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Message)]
 struct Unstored {
-    /// The JSON of its tenant and of the services that it may write, which another node's key may not have.
+    /// The JSON of its tenant and of the services that it may write, which another node's key may not have. The leader
+    /// reads it too (`stratum_catalog::tenant_of_left_syslog`).
     #[prost(string, tag = "1")]
     author: String,
     #[prost(message, repeated, tag = "2")]
@@ -73,7 +74,12 @@ fn encode(author: &Author, needs_key: bool, frames: &[Frame]) -> Vec<u8> {
         frames: frames.collect(),
         needs_key,
     };
-    unstored.encode_to_vec()
+    let bytes = unstored.encode_to_vec();
+    debug_assert_eq!(
+        stratum_catalog::tenant_of_left_syslog(&bytes).as_ref(),
+        Some(&author.0)
+    );
+    bytes
 }
 
 fn decode(bytes: Bytes) -> Option<(Author, bool, Arc<[Frame]>)> {

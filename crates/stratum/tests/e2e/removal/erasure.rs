@@ -172,6 +172,10 @@ async fn a_purge_is_not_erased_while_syslog_that_a_node_left_has_the_secret() {
     // No node can store this one.
     let unreadable = "cluster/syslog/unreadable";
     bed.put(unreadable, SECRETS[0].into()).await;
+    // This one waits for a key of another tenant, and holds nothing up.
+    let author = br#"["other",null]"#;
+    let waiting = [&[0x0a, author.len() as u8][..], author, &[0x18, 1]].concat();
+    bed.put("cluster/syslog/another-tenants", waiting).await;
     bed.cluster.nodes[0].start().unwrap();
 
     let purge = purge_the_secret(&bed).await;
