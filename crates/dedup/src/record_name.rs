@@ -7,30 +7,33 @@
 //! |---|--:|---|
 //! | an id with a receipt | 24 | Its time and its hash. The receipt is that of the row |
 //! | `~` and a hash | 6 | That of a line as it was sent (`record_ids::sent_lines`) |
+//! | `>` and a tie | 39 | An id of another log, which was left out beside this one, and what a receipt says of that log's row |
 
 use base64::{Engine, prelude::BASE64_STANDARD_NO_PAD as BASE64};
 
-use crate::{Id, record_ids::sent_lines::HASH_BYTES};
+use crate::{Id, StoredAs, record_ids::sent_lines::HASH_BYTES};
 
 /// Each size is a multiple of three, so that an item can be encoded by itself.
 const ID_BYTES: usize = 24;
+const TIE_BYTES: usize = ID_BYTES + StoredAs::BYTES;
 const SENT_SIGN: char = '~';
+const TIE_SIGN: char = '>';
 
 /// One of the items of a [`RecordName`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum NameItem {
     Id(Id),
     Sent(u64),
+    Tie(Id, StoredAs),
 }
 
 impl NameItem {
     pub fn write(self, name: &mut String) {
         match self {
-            Self::Id(Id { time, hash }) => {
-                BASE64.encode_string(
-                    [&time.to_be_bytes()[..], &hash.to_be_bytes()].concat(),
-                    name,
-                );
+            Self::Id(id) => BASE64.encode_string(bytes_of(id), name),
+            Self::Tie(id, stored_as) => {
+                name.push(TIE_SIGN);
+                BASE64.encode_string([&bytes_of(id)[..], &stored_as.to_bytes()].concat(), name);
             }
             Self::Sent(hash) => {
                 name.push(SENT_SIGN);
@@ -49,7 +52,7 @@ impl RecordName<'_> {
     pub fn sent_hashes(self) -> impl Iterator<Item = u64> {
         self.items().filter_map(|it| match it {
             NameItem::Sent(hash) => Some(hash),
-            NameItem::Id(_) => None,
+            NameItem::Id(_) | NameItem::Tie(..) => None,
         })
     }
 
@@ -67,13 +70,29 @@ impl RecordName<'_> {
                 rest = decode(after, &mut hash[..HASH_BYTES])?;
                 return Some(NameItem::Sent(u64::from_le_bytes(hash)));
             }
+            if let Some(after) = rest.strip_prefix(TIE_SIGN) {
+                let mut tie = [0; TIE_BYTES];
+                rest = decode(after, &mut tie)?;
+                return Some(NameItem::Tie(
+                    id_of(*tie.first_chunk()?),
+                    StoredAs::from_bytes(*tie.last_chunk()?),
+                ));
+            }
             let mut id = [0; ID_BYTES];
             rest = decode(rest, &mut id)?;
-            Some(NameItem::Id(Id {
-                time: i64::from_be_bytes(*id.first_chunk()?),
-                hash: u128::from_be_bytes(*id.last_chunk()?),
-            }))
+            Some(NameItem::Id(id_of(id)))
         })
+    }
+}
+
+fn bytes_of(Id { time, hash }: Id) -> Vec<u8> {
+    [&time.to_be_bytes()[..], &hash.to_be_bytes()].concat()
+}
+
+fn id_of(bytes: [u8; ID_BYTES]) -> Id {
+    Id {
+        time: i64::from_be_bytes(*bytes.first_chunk().expect("it is longer")),
+        hash: u128::from_be_bytes(*bytes.last_chunk().expect("it is longer")),
     }
 }
 

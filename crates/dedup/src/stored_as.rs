@@ -67,6 +67,30 @@ pub struct StoredAs {
     /// Only under the id of one record.
     pub(crate) class: RowClass,
 }
+
+impl StoredAs {
+    /// In a row's `_name`. The last two are zero, so that it is a multiple of three.
+    pub(crate) const BYTES: usize = 15;
+
+    pub(crate) fn to_bytes(self) -> [u8; Self::BYTES] {
+        let bits = u128::from(self.class.level) << 96
+            | u128::from(self.class.service) << 64
+            | u128::from(self.time as u64);
+        *bits.to_le_bytes().first_chunk().expect("it is longer")
+    }
+
+    pub(crate) fn from_bytes(bytes: [u8; Self::BYTES]) -> Self {
+        let bits = bytes
+            .iter()
+            .rfold(0, |bits, &it| bits << 8 | u128::from(it));
+        let (service, level) = ((bits >> 64) as u32, (bits >> 96) as u8);
+        Self {
+            time: bits as Nanos,
+            class: RowClass { service, level },
+        }
+    }
+}
+
 convert!(
     StoredAs as (i64, u32, u32),
     |it| (it.time, it.class.service, it.class.level.into()),

@@ -19,11 +19,34 @@ use crate::{
 /// Far fewer than a request may have ids.
 const RECORDS_PER_SET: usize = 50_000;
 
+/// Of one row, which so grows by 200 kB at most. Further ones go to the next.
+const CARRIED_TIES_MAX: usize = 4096;
+
 impl Identity {
     /// Whether any row is to have a `_name`. It needs the same feature level as links.
     pub fn has_record_names(&self) -> bool {
         self.has_links
             && (self.ids_for_names().next().is_some() || self.sent_lines.are_any_stored())
+    }
+
+    /// What some `kept` rows add to their `_name`, in their order: the ties that a commit of these `new` ids gives to
+    /// logs which it leaves out. The rows of those are stored already, and cannot gain them.
+    pub fn carried_ties(&self, kept: &[bool], new: &Ids) -> Vec<(usize, String)> {
+        let ties = (self.parts.iter()).filter(|it| it.is_tie() && !kept[it.range().start]);
+        let items = ties.filter_map(|it| {
+            let stored_as = new[it.kind].get(it.id)?.1?.notes.stored_as;
+            stored_as
+                .class
+                .is_known()
+                .then_some(NameItem::Tie(it.id, stored_as))
+        });
+        let items = items.collect_vec();
+        let names = items.chunks(CARRIED_TIES_MAX).map(|items| {
+            let mut name = String::new();
+            items.iter().for_each(|it| it.write(&mut name));
+            name
+        });
+        kept.iter().positions(|it| *it).zip(names).collect()
     }
 
     fn ids_for_names(&self) -> impl Iterator<Item = (u32, Id)> {
@@ -149,12 +172,15 @@ impl StoredRowIds {
 
     /// Adds the ids in the `_name` of a row of this `time`. One that cannot be decoded has none.
     pub fn add_name(&mut self, name: &str, time: Nanos, class: RowClass) {
-        let mut receipt = Receipt::default().stored_as(StoredAs { time, class });
-        (receipt.oldest_row, receipt.newest_row) = (time, time);
         for item in RecordName(name).items() {
-            if let NameItem::Id(id) = item {
-                self.named.push((id, Some(receipt)));
-            }
+            let (id, stored_as) = match item {
+                NameItem::Id(id) => (id, StoredAs { time, class }),
+                NameItem::Tie(id, stored_as) => (id, stored_as),
+                NameItem::Sent(_) => continue,
+            };
+            let mut receipt = Receipt::default().stored_as(stored_as);
+            (receipt.oldest_row, receipt.newest_row) = (stored_as.time, stored_as.time);
+            self.named.push((id, Some(receipt)));
         }
         if self.named.len() >= RECORDS_PER_SET {
             self.end_named_set();

@@ -51,6 +51,20 @@ pub(crate) fn with_names(parts: Vec<Rows>, identity: &Identity) -> Vec<Rows> {
     Vec::from_iter(parts.into_iter().map(|it| it.with_names(&mut names)))
 }
 
+/// Adds the [`ties`](Identity::carried_ties) to the `_name` of their rows, which run on through the `parts`.
+pub(crate) fn with_carried_ties(parts: Vec<Rows>, ties: Vec<(usize, String)>) -> Vec<Rows> {
+    if ties.is_empty() {
+        return parts;
+    }
+    let rows = parts.iter().flat_map(Rows::iter);
+    let mut names = Vec::from_iter(rows.map(|it| it.record_name().map(str::to_owned)));
+    for (row, items) in ties {
+        names[row].get_or_insert_default().push_str(&items);
+    }
+    let mut names = names.into_iter();
+    Vec::from_iter(parts.into_iter().map(|it| it.with_names(&mut names)))
+}
+
 /// Adds the ids of a stored `row` that has any of its own.
 pub fn add_row_ids(ids: &mut StoredRowIds, row: Row) {
     let class = || RowClass::of(row.service(), row.severity().name());

@@ -60,6 +60,8 @@ impl Level {
     pub const RULES_OF_ANY_SIZE: Self = Self(4);
     /// The write rules say which secret has sealed the ids. An earlier leader would drop that.
     pub const SECRET_CHECKSUM: Self = Self(4);
+    /// A row's `_name` may have the ties of other logs, which an earlier release cannot decode.
+    pub const CARRIED_TIES: Self = Self(4);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
     pub const NEWEST: Self = Self(4);
 

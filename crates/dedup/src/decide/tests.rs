@@ -613,8 +613,16 @@ impl Store {
         }
         self.version.0 += 1;
         for (number, it) in flush.tries.iter().enumerate() {
-            let kept = it
-                .rows
+            let mut rows = it.rows.clone();
+            let kept = flush.selection.kept_rows[number]
+                .iter()
+                .filter(|_| self.has_links);
+            for (row, ties) in
+                kept.flat_map(|kept| it.identity.carried_ties(kept, &flush.selection.ids))
+            {
+                rows[row].name.get_or_insert_default().push_str(&ties);
+            }
+            let kept = rows
                 .iter()
                 .enumerate()
                 .filter(|it| flush.is_kept(number, it.0));

@@ -17,6 +17,7 @@ use crate::{
     batch::Lane,
     cpu_pool::Helpers,
     joined_lines::{keep, without_stored_lines},
+    tombstones::with_carried_ties,
 };
 
 /// They take some milliseconds to encode.
@@ -50,6 +51,7 @@ impl Flusher {
         let mut ids = FileIds::of(&identities(members), selection, Some(object.began));
         ids.uploaded_as = Some(object.unique);
         let stands_alone = ids.stands_alone();
+        let carries_ties = self.catalog.level() >= Level::CARRIED_TIES;
         let requests: Vec<_> = members
             .iter()
             .zip(selection.kept_rows.clone())
@@ -60,11 +62,16 @@ impl Flusher {
                     .iter()
                     .filter(|it| it.request == number);
                 let logs = Vec::from_iter(request.identity.joined_logs(kept.as_deref()));
+                let ties = kept
+                    .as_ref()
+                    .filter(|_| carries_ties)
+                    .map(|it| request.identity.carried_ties(it, &selection.ids));
                 (
                     request.parts.clone(),
                     kept,
                     logs,
                     Vec::from_iter(cut.cloned()),
+                    ties.unwrap_or_default(),
                 )
             })
             .collect();
@@ -86,8 +93,12 @@ impl Flusher {
         let job = move || {
             let rows: Vec<_> = requests
                 .into_iter()
-                .flat_map(|(parts, kept, logs, cut)| {
-                    keep(without_stored_lines(parts, &cut), kept, &logs)
+                .flat_map(|(parts, kept, logs, cut, ties)| {
+                    keep(
+                        without_stored_lines(with_carried_ties(parts, ties), &cut),
+                        kept,
+                        &logs,
+                    )
                 })
                 .collect();
             let lineage = Lineage {

@@ -688,3 +688,17 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn the_ties_of_a_log_that_was_left_out_come_back_from_the_row_beside_it() {
+    let store = Store::with("x@0 B@2").then("A@1 x@0 B@2");
+    store.with_only_the_ids_in_rows().check("A@1 x@0", "--");
+}
+
+/// The try that gave `x` its tie to `A` stored no row that could keep it.
+#[test]
+fn known_issue_a_tie_from_a_try_that_stored_nothing_is_lost_with_the_ids() {
+    let store = Store::with("x@0 B@2").then("A@1").then("A@1 x@0 B@2");
+    store.check("A@1 x@0", "--");
+    store.with_only_the_ids_in_rows().check("A@1 x@0", "-+");
+}
