@@ -1,7 +1,7 @@
 # WG7: Restoring lost ids reports merged files as lost
 
 - **State:** fixed
-- **Test:** none in the project. It takes a merge and its deletions within a restore, which a script from outside arranges with 150 files and a slow bucket
+- **Test:** `tests::purges::a_file_that_goes_while_ids_are_restored_is_lost_only_if_it_is_still_listed` in `stratum-ingest`
 
 Found by independent testing. While an ingester restored lost ids from rows, a compactor merged those files and the leader deleted them. The ingester logged a loss, and counted it for `StratumDamagedData`.
 

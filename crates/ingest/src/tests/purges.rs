@@ -145,3 +145,50 @@ async fn nor_does_one_in_a_piece_without_an_identity_under_its_key() {
     }
     assert_eq!(cluster.stored().await.1, 5);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_goes_while_ids_are_restored_is_lost_only_if_it_is_still_listed() {
+    for is_merged in [true, false] {
+        let (cluster, tenant) = (Cluster::new().await, Tenant::default());
+        let (catalog, flusher) = (&cluster.catalog, cluster.flusher());
+        (write(&cluster.ingester(Duration::ZERO), "a", &[cluster.now]).await).unwrap();
+        let all = stratum_catalog::RowRange {
+            tenant: tenant.clone(),
+            signal: Signal::Logs,
+            times: TimeRange::ALL.into(),
+            services: Vec::new(),
+            stored_by: None,
+        };
+        let files = catalog.files_overlapping(all, None).await.unwrap();
+        let (old, new) = (
+            files[0].object.clone(),
+            catalog.new_object(&tenant, Kind::Data).unwrap(),
+        );
+        let bytes = flusher.store.get(&old).await.unwrap();
+        flusher.store.put(&new, bytes).await.unwrap();
+
+        let slow = Fault::DelayRead(Duration::from_secs(5));
+        cluster.bucket.fail_under(Some(("", slow)));
+        let mut horizon = stratum_dedup::IdHorizon::default();
+        horizon.lost = stratum_dedup::Cutoff::through(Some(Version(1 << 40)), Some(cluster.now));
+        let take_away = async {
+            sleep(Duration::from_secs(2)).await;
+            if is_merged {
+                let merged = Entry {
+                    object: new,
+                    ..Entry::clone(&files[0])
+                };
+                catalog.swap(files.clone(), vec![merged]).await.unwrap();
+            }
+            flusher.store.delete(&[old]).await.unwrap();
+        };
+        let (restored, ()) = tokio::join!(
+            flusher.purged_ids.give_back(&tenant, horizon, NEVER),
+            take_away
+        );
+        match is_merged {
+            true => restored.unwrap(),
+            false => assert!(restored.unwrap_err().to_string().contains("may be lost")),
+        }
+    }
+}
