@@ -23,7 +23,7 @@ use crate::{
 };
 
 pub struct Undecided {
-    /// From the copy of a version that the metadata DB lacks.
+    /// From the copy of a version that the metadata DB lacks, with its changes of settings.
     commits: Vec<Arc<Operation>>,
     uploads: Vec<ObjectName>,
 }
@@ -35,18 +35,22 @@ impl Undecided {
         copies.retain(|it| it.version.0 == last.0 + 1);
         let mut commits = Vec::new();
         for mut operation in CopyName::latest_operations(bucket, copies).await? {
-            let Change::Commit {
-                entry, ids, grants, ..
-            } = &mut Arc::make_mut(&mut operation).change
-            else {
-                continue;
-            };
-            match entry {
-                Some(file) if !bucket.has(&file.object).await? => continue,
-                Some(file) if ids.is_empty() && !grants.is_empty() => {
-                    *ids = Arc::new(ids_in(file, bucket).await?)
-                }
-                _ => {}
+            match &mut Arc::make_mut(&mut operation).change {
+                Change::Commit {
+                    entry, ids, grants, ..
+                } => match entry {
+                    Some(file) if !bucket.has(&file.object).await? => continue,
+                    Some(file) if ids.is_empty() && !grants.is_empty() => {
+                        *ids = Arc::new(ids_in(file, bucket).await?)
+                    }
+                    _ => {}
+                },
+                Change::SetRetention(_)
+                | Change::SetRetentionPolicy(_)
+                | Change::ReplaceRetentionPolicy { .. }
+                | Change::WriteRules(..) => {}
+                // Without these it is as a backup from a moment earlier, which an operator has to expect.
+                _ => continue,
             }
             commits.push(operation);
         }

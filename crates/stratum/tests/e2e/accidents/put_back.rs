@@ -8,6 +8,7 @@ use stratum_lab::cluster::{Cluster, Store};
 
 use crate::bed::{BINARY, eventually, forgetful_node, node};
 use crate::records::{logs_of, now, numbered};
+use crate::removal::call;
 
 /// Returns what it printed.
 fn run(dir: &Path, script: &str) -> String {
@@ -111,4 +112,59 @@ async fn a_commit_lies_with_the_data_only_until_its_file_is_merged() {
     cluster.add(forgetful_node("compact")).unwrap();
     cluster.start_stopped().await.unwrap();
     eventually("it is removed", &copies, |it| *it == 0).await;
+}
+
+#[tokio::test]
+async fn a_backup_has_the_change_of_a_setting_that_only_the_last_commit_has() {
+    let masking = json!({ "cards": true, "keys": [], "patterns": [] });
+    let attempt = async || {
+        let dir = tempfile::tempdir().unwrap();
+        let start = async |folder| {
+            let store = Store::folder(dir.path().join(folder));
+            Cluster::start(BINARY, store, [node("ingest,query,catalog")])
+                .await
+                .unwrap()
+        };
+        let last_version = || {
+            let name = run(dir.path(), "ls store/commits | tail -n 1 | cut -d - -f 1");
+            name.parse::<u64>().unwrap()
+        };
+        let mut cluster = start("store").await;
+        cluster
+            .fleet("ingest")
+            .send(&numbered(now(), 0..10))
+            .await
+            .unwrap();
+        cluster.nodes[0].pause();
+        let before = last_version();
+        run(
+            dir.path(),
+            "mkdir old; cp -Rp store/catalog old; cp -Rp store/watermark old || true",
+        );
+        cluster.nodes[0].resume();
+        let set = cluster.nodes[0]
+            .client()
+            .put("/api/v1/masking")
+            .json(&masking);
+        assert_eq!(call(set).await.0, 200);
+        cluster.kill_all();
+        run(
+            dir.path(),
+            "rm -rf store/catalog store/watermark; cp -Rp old/* store",
+        );
+        let mut backup = cluster.nodes[0].command("backup");
+        let backup = backup.arg("--to").arg(dir.path().join("backup"));
+        // If the leader has ticked meanwhile, more than that version is missing.
+        if last_version() != before + 1 || !backup.output().unwrap().status.success() {
+            return None;
+        }
+        let restored = start("backup").await;
+        Some(
+            call(restored.nodes[0].client().get("/api/v1/masking"))
+                .await
+                .1,
+        )
+    };
+    let restored = eventually("only one version is missing", attempt, Option::is_some).await;
+    assert_eq!(restored.unwrap()["cards"], true);
 }
