@@ -164,7 +164,7 @@ async fn a_file_that_goes_while_ids_are_restored_is_lost_only_if_it_is_still_lis
             files[0].object.clone(),
             catalog.new_object(&tenant, Kind::Data).unwrap(),
         );
-        let bytes = flusher.store.get(&old).await.unwrap();
+        let bytes = flusher.store.get(&old, files[0].bytes).await.unwrap();
         flusher.store.put(&new, bytes).await.unwrap();
 
         let slow = Fault::DelayRead(Duration::from_secs(5));
