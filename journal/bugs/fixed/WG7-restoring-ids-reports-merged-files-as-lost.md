@@ -7,4 +7,6 @@ Found by independent testing. While an ingester restored lost ids from rows, a c
 
 **Cause.** `give_back` listed the files once, and reported any that it could not read.
 
-**Fix.** It lists them again after a failed read, and reports the file only if that is still live, as the search for stored rows does. Otherwise it goes on with the files that it has not done. It costs one call to the leader for each such failure.
+**Fix.** It lists them again after a failed read, and reports the file only if that is still live, as the search for stored rows does. Otherwise it goes on with the files that it has not done. That alone passed the project's test, and the script from outside still failed: the store counts a missing object by itself, on the belief that nobody reads from a list that is older than a query may be. So the files are also listed again after half of `--query-timeout-max`.
+
+**Cost.** One call to the leader for each such period, and for each failed read.
