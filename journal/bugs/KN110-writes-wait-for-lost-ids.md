@@ -15,3 +15,4 @@ The restore takes one row group at a time, with a read and a commit for each. So
 | Restore the newest ids first, and then let writes go on | A retry of an older record would be doubled, and the manual promises that it is not |
 | Several row groups at a time | It divides the wait by a few, and their memory has no budget |
 | Read only the files whose ids were lost | This is the cure. A loss is recorded only by its newest version and row (`Cutoff`), so all older files are read. It needs the oldest version too, in the manifest and behind a feature level, and a rule for joining two losses |
+From feature level 4, the rows of Loki's route and `_bulk` have a `_name` too, with [hashes of what was sent](../compared-as-sent.md). A restore reads their row groups although they give no ids, so it takes longer in a store of those. Reading that column alone first would spare most of that.

@@ -45,6 +45,25 @@ Found on release 0.3, or while its bugs were fixed. VA are of kinds that people 
 | [XB14](fixed/XB14-fluent-bit-resends-a-stored-batch.md) | Fluent Bit is told to resend a batch that was stored | fixed |
 | [KA17](fixed/KA17-a-race-in-a-polls-last-listing.md) | A race in a poll's last listing doubles a generation | fixed |
 | [J102](J102-alike-generations-within-2-s.md) | Generations that begin alike are doubled if they are rotated within seconds | open |
+| [WD1](fixed/WD1-a-purged-log-returns-if-it-is-parsed-otherwise.md) | A purged log of release 0.3 returns if a later release parses it otherwise | fixed |
+| [WD2](fixed/WD2-the-upgrade-lets-a-purged-loki-entry-return.md) | `stratum upgrade` lets a purged Loki entry return under its key | fixed |
+| [WD3](fixed/WD3-a-resend-after-a-recovery-doubles-older-pushes.md) | A resend after a recovery doubles every Loki push of release 0.3 | fixed |
+| [WD4](fixed/WD4-pages-across-releases-repeat-spans.md) | Pages that go between release 0.3 and a later one repeat and skip spans without an end | fixed, by a refusal |
+| [WD5](fixed/WD5-a-second-recovery-is-silent-about-the-secret.md) | A second recovery says nothing of the lost secret of masking | fixed, from feature level 4 on |
+| [WD9](fixed/WD9-a-retry-across-the-upgrade-loses-lines.md) | A retry across `stratum upgrade` loses or doubles the lines beside rejected ones | fixed |
+| [WD10](fixed/WD10-stack-traces-are-doubled-at-the-next-start.md) | Stack traces that were retried across `stratum upgrade` are doubled at the next start | fixed |
+| [WD11](fixed/WD11-an-older-manifest-changes-the-secret-of-masking.md) | A manifest from before the upgrade changes the secret of masking unnoticed | fixed, from feature level 4 on |
+| [WD12](fixed/WD12-a-comparison-loses-its-cursor-across-releases.md) | A search with `a != b` loses its cursor between release 0.3 and a later one | fixed |
+| [WG1](fixed/WG1-documents-with-their-own-uid-are-doubled.md) | Logs with a `log.record.uid` of their own are doubled once ids are lost | fixed, for rows that are stored from now on |
+| [WG2](fixed/WG2-a-retry-from-a-clock-that-is-ahead-is-doubled.md) | A forwarder's retry from a clock that is ahead is doubled, and different events become one | fixed, from feature level 4 on |
+| [WG3](fixed/WG3-a-large-log-is-doubled-if-its-retry-has-another-attribute.md) | A large log with a uid is doubled if its retry has one more attribute | fixed, from feature level 4 on |
+| [WG5](fixed/WG5-a-retry-under-a-mute-doubles-the-spared-logs.md) | A re-batched retry under a mute doubles the logs that it spared | fixed |
+| [WG7](fixed/WG7-restoring-ids-reports-merged-files-as-lost.md) | Restoring lost ids reports merged files as lost | fixed |
+| [WG8](WG8-a-third-batching-doubles-a-log-once-ids-are-lost.md) | A third batching doubles a log without a time once ids are lost | partly fixed, from feature level 4 on |
+| [WC21](fixed/WC21-a-salvage-forgets-that-a-tenant-masked.md) | A salvage forgets that a tenant once masked, and undoes its purges | fixed |
+| [KA19](fixed/KA19-a-sound-file-is-reported-as-missing.md) | A sound file is reported as missing if its disk is mounted again within a read | fixed |
+| [XC6](fixed/XC6-a-backup-forgets-the-last-change.md) | A backup forgets a last change of a setting that a leader would complete | fixed, but for the start of a purge |
+| [N](N-a-new-mute-doubles-a-coarse-retry.md) | A mute or a rule that begins between two tries doubles the logs that it spares | open |
 | [KN133](fixed/KN133-registrars-read-more-each-minute.md) | At the full rate the registrars read more each minute | fixed |
 | [KN132](fixed/KN132-wide-retries-are-never-acknowledged.md) | Hundreds of wide retries are never acknowledged | fixed |
 | [XA4](XA4-late-logs-leave-a-busy-store-without-timelines.md) | A few late logs leave a busy store without timelines | open |
