@@ -1,11 +1,13 @@
 //! Which series a metric query has, and in which order lines and series come.
 
 use serde_json::{Value, json};
+use stratum_lab::cluster::Port;
+use tokio::{io::AsyncWriteExt, net::TcpStream};
 
 use super::{data, earlier, lines, push, request, vector};
 use crate::{
-    bed::{BINARY, Bed},
-    records::SECOND,
+    bed::{BINARY, Bed, eventually, node},
+    records::{SECOND, rfc3339},
     removal::call,
 };
 
@@ -138,6 +140,31 @@ async fn the_fields_of_a_line_split_no_series_but_attributes_that_were_sent_do()
     assert_eq!(call(export).await.0, 200);
     let query = r#"count_over_time({service_name="otlp"} [3h] offset -1h)"#;
     assert_eq!(values(&bed, query).await, "1 1 1 1");
+}
+
+#[tokio::test]
+#[should_panic(expected = "1 1")]
+async fn known_issue_the_fields_of_syslog_split_its_series() {
+    let port = Port::reserve().unwrap();
+    let bed = Bed::start([node("all").flag("syslog", port.address())]).await;
+    let time = rfc3339(earlier());
+    let text = [1, 2]
+        .map(|it| format!("<11>1 {time} web pay - - - {{\"msg\":\"failed\",\"order\":{it}}}\n"));
+    let connect = async || TcpStream::connect(port.address()).await.ok();
+    let mut sender = eventually("it listens", connect, Option::is_some)
+        .await
+        .unwrap();
+    sender.write_all(text.concat().as_bytes()).await.unwrap();
+    eventually(
+        "they are stored",
+        async || bed.count("logs").await,
+        |it| *it == 2,
+    )
+    .await;
+    assert_eq!(
+        values(&bed, r#"count_over_time({service_name="pay"} [2h])"#).await,
+        "2"
+    );
 }
 
 #[tokio::test]
