@@ -509,7 +509,7 @@ So with the two fixes and the four copies, 452 have held, and 23 have not. NU12'
 
 **A second run,** on 099dfb6f with debug assertions and the four copies, ran out of time: 444 held, all 15 of VA1 to VA15 among them, and 27 were not finished. Four did not hold:
 
-- `a-second-sync-into-a-recovered-copy-is-lost` (RC2) broke. The node refused the store, but did not exit with 1. That is [a race at exit](bugs/KN130-a-node-aborts-as-it-exits.md), which 0.3 has too, and it is open.
+- `a-second-sync-into-a-recovered-copy-is-lost` (RC2) broke. The node refused the store, but did not exit with 1. That is [a race at exit](bugs/fixed/KN130-a-node-aborts-as-it-exits.md), which 0.3 has too, and it is open.
 - `a-collector-stopped-as-it-starts-loses-its-queue` broke, as on 0.3.
 - KN19's and KN22's failed in their set-up, as above.
 

@@ -74,7 +74,16 @@ Found on release 0.3, or while its bugs were fixed. VA are of kinds that people 
 | [HD9](fixed/HD9-a-marked-merge-stops-live-merges.md) | A merge that has failed before stops live merges | fixed |
 | [WL12](fixed/WL12-the-benchmark-calls-right-answers-wrong.md) | The main benchmark calls right answers wrong under overload | fixed |
 | [KN131](fixed/KN131-a-dense-hour-is-cut-into-tiny-files.md) | The end of a dense hour makes tens of thousands of tiny files | fixed |
-| [KN130](KN130-a-node-aborts-as-it-exits.md) | A node can abort as it exits | open; release 0.3 has it too |
+| [KN130](fixed/KN130-a-node-aborts-as-it-exits.md) | A node can abort as it exits | fixed |
+| [WH1](fixed/WH1-two-kinds-of-slow-query-shut-out-every-tenant.md) | Two kinds of slow query shut out every tenant | fixed |
+| [XA2](fixed/XA2-one-persons-waiting-query-gets-colleagues-refused.md) | One person's waiting query gets colleagues refused | fixed |
+| [WH11](fixed/WH11-hints-stop-every-query.md) | Two requests for hints stop every query | fixed |
+| [XA1](fixed/XA1-unread-flight-answers-fill-the-memory.md) | Unread answers of Flight SQL fill the memory | fixed |
+| [WH9](fixed/WH9-a-count-from-the-last-seconds-of-time-panics.md) | A count from the last seconds of time panics | fixed |
+| [WH10](fixed/WH10-a-quick-count-waits-for-a-wider-one.md) | A quick count waits for a wider one | fixed |
+| [WH8](fixed/WH8-unread-replies-of-mcp-fill-the-memory.md) | Unread replies of MCP fill the memory | fixed |
+| [WH7](fixed/WH7-slow-matches-time-out-another-tenants.md) | One tenant's slow matches time out another's | fixed |
+| [WH4](fixed/WH4-busier-tenants-empty-the-heaviest-senders.md) | Busier tenants empty a tenant's list of heaviest senders | fixed |
 | [KN129](fixed/N-masking-misses-some-notations.md) | Masking missed three notations | fixed |
 | [N](fixed/N-a-flush-of-many-words-passes-the-memory.md) | A flush of many distinct words takes an ingester past its memory | fixed; caused by a speed-up |
 | [KN103](fixed/KN103-a-frozen-restore-harms-the-store.md) | A frozen restore can leave the catalog unusable | fixed |

@@ -15,8 +15,6 @@ const SERVICES_MAX: usize = 10_000;
 /// A service with a longer name is not counted.
 const NAME_BYTES_MAX: usize = 256;
 const NAMED_OF_TENANT_MAX: usize = 10;
-/// Of all tenants, since each heartbeat has them.
-const NAMED_MAX: usize = 200;
 
 /// What a service has sent in the last minute.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,7 +41,7 @@ impl Sent {
         let order = |it: &((&'a Tenant, &'a str), u64)| (Reverse(it.1), it.0);
         let named = (by_tenant.into_iter())
             .flat_map(|it| it.1.k_smallest_by_key(NAMED_OF_TENANT_MAX, order));
-        let named = named.k_smallest_by_key(NAMED_MAX, order);
+        let named = named.sorted_by_key(order);
         Vec::from_iter(named.map(|((tenant, service), bytes)| Self {
             tenant: tenant.clone(),
             service: service.to_owned(),
@@ -138,5 +136,17 @@ mod tests {
         assert_eq!(named(60), "1=5000 cart=7");
         assert_eq!(senders.heaviest_of(&small, at(89)).unwrap(), "cart");
         assert_eq!(senders.heaviest_of(&small, at(900)), None);
+    }
+
+    #[test]
+    fn busier_tenants_leave_a_tenant_its_list() {
+        let tenants: Vec<Tenant> = (0..50)
+            .map(|it| format!("t{it}").parse().unwrap())
+            .collect();
+        let services = Vec::from_iter((0..12).map(|it| it.to_string()));
+        let sent = itertools::iproduct!(tenants.iter().zip(1..), &services);
+        let named = Sent::heaviest(sent.map(|((tenant, bytes), it)| ((tenant, &**it), bytes)));
+        let of_lightest = named.iter().filter(|it| it.tenant == tenants[0]);
+        assert_eq!(of_lightest.count(), NAMED_OF_TENANT_MAX);
     }
 }

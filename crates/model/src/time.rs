@@ -58,31 +58,26 @@ impl TimeRange {
 
     /// The window of this length, aligned to the epoch, that holds `time`.
     pub fn window(time: Nanos, length: Nanos) -> Self {
-        let min = time.saturating_sub(time.rem_euclid(length));
+        let offset = time.rem_euclid(length);
         Self {
-            min,
-            max: min.saturating_add(length - 1),
+            min: time.saturating_sub(offset),
+            max: time.saturating_add(length - 1 - offset),
         }
     }
 
-    /// The whole windows of this length within it.
+    /// The whole windows of this length within it. The first and the last of all time are shorter.
     pub fn whole_windows(self, length: Nanos) -> Self {
-        let (first, last) = (
-            Self::window(self.min, length),
-            Self::window(self.max, length),
-        );
-        Self {
-            min: if first.min == self.min {
-                first.min
-            } else {
-                first.max.saturating_add(1)
-            },
-            max: if last.max == self.max {
-                last.max
-            } else {
-                last.min.saturating_sub(1)
-            },
-        }
+        let [first, last] = [self.min, self.max].map(|it| Self::window(it, length));
+        let min = match first.min == self.min {
+            true => Some(first.min),
+            false => first.max.checked_add(1),
+        };
+        let max = match last.max == self.max {
+            true => Some(last.max),
+            false => last.min.checked_sub(1),
+        };
+        min.zip(max)
+            .map_or(Self::EMPTY, |(min, max)| Self { min, max })
     }
 
     pub fn is_empty(self) -> bool {

@@ -64,6 +64,8 @@ pub struct QueryNode {
     queries: Arc<OnceLock<Queries<NodeEngine>>>,
     /// For the bodies of queries while there is nothing to answer them.
     unanswerable: Arc<FairPool>,
+    /// For the replies of a node without the role.
+    spare_replies: ReplyBudget,
 }
 
 impl Deref for QueryNode {
@@ -161,6 +163,7 @@ impl QueryNode {
             node,
             queries: Arc::default(),
             unanswerable: FairPool::new(BODY_BYTES_MIN),
+            spare_replies: ReplyBudget::new(BODY_BYTES_MIN),
         }
     }
 
@@ -177,6 +180,18 @@ impl QueryNode {
     pub(crate) fn bodies(&self) -> &Arc<FairPool> {
         self.own_queries()
             .map_or(&self.unanswerable, |it| &it.bodies)
+    }
+
+    /// A copy of a reply that no query has written, which counts among the principal's until it is sent.
+    pub fn charge_reply(
+        &self,
+        principal: &Principal,
+        reply: &[u8],
+    ) -> Result<bytes::Bytes, Failure> {
+        let budget = self.own_queries().map(|it| &it.replies);
+        let mut budget = budget.unwrap_or(&self.spare_replies).clone();
+        budget.owner = principal.owner();
+        budget.copy(reply)
     }
 
     /// How much longer a query may take whose request asked for `millis`.

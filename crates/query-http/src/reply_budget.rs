@@ -49,6 +49,28 @@ impl ReplyBudget {
 
     /// The same, for a caller that may not be answering HTTP.
     pub fn write(&self, value: &impl Serialize) -> Result<JsonReply, Failure> {
+        (self.charged(|reply| Ok(serde_json::to_writer(reply, value)?))).map(JsonReply)
+    }
+
+    /// Room for a message that is kept elsewhere. `None` if there is none.
+    pub fn reserve(&self, bytes: usize) -> Option<Holding> {
+        let owner = self.owner.clone();
+        match bytes {
+            ..=FREE_BYTES_MAX => Some(self.small.open(owner)),
+            CHARGE_STEP_BYTES.. => self.large.try_take(owner, bytes),
+            _ => self.small.try_take(owner, bytes),
+        }
+    }
+
+    /// A copy of a reply that a library has written, which is charged until it is dropped.
+    pub(crate) fn copy(&self, bytes: &[u8]) -> Result<Bytes, Failure> {
+        self.charged(|reply| io::Write::write_all(reply, bytes))
+    }
+
+    fn charged(
+        &self,
+        write: impl FnOnce(&mut ChargedBody) -> io::Result<()>,
+    ) -> Result<Bytes, Failure> {
         let mut reply = ChargedBody {
             budget: self.clone(),
             bytes: Vec::new(),
@@ -56,7 +78,7 @@ impl ReplyBudget {
             holding: self.large.open(self.owner.clone()),
             failure: None,
         };
-        if let Err(error) = serde_json::to_writer(&mut reply, value) {
+        if let Err(error) = write(&mut reply) {
             return Err(reply.failure.unwrap_or_else(|| Failure::invalid(error)));
         }
         if reply.steps == 0 && reply.bytes.len() > FREE_BYTES_MAX {
@@ -65,7 +87,7 @@ impl ReplyBudget {
                 .try_take(self.owner.clone(), reply.bytes.capacity());
             reply.holding = holding.ok_or_else(busy)?;
         }
-        Ok(JsonReply(Bytes::from_owner(reply)))
+        Ok(Bytes::from_owner(reply))
     }
 }
 

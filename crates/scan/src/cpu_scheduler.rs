@@ -18,7 +18,7 @@
 use std::{
     future::poll_fn,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     task::Poll,
@@ -27,6 +27,7 @@ use std::{
 
 use stratum_cpu::Size;
 use stratum_memory::{Governor, Meter};
+use stratum_model::Tenant;
 use stratum_store::{Reads, Standing, Wait, Waits};
 use tokio::{
     runtime::Handle,
@@ -82,14 +83,14 @@ pub struct CpuScheduler {
     arrivals: AtomicU64,
     /// Of the memory that its queries hold.
     pub governor: Arc<Governor>,
-    /// This and the next are for the threads that have stepped aside.
-    pub(crate) threads_aside: Arc<Semaphore>,
-    pub(crate) turns_aside: Arc<Semaphore>,
+    pub(crate) aside: long_poll::Aside,
 }
 
 /// One query's standing.
 pub struct Account {
-    scheduler: Arc<CpuScheduler>,
+    pub(crate) scheduler: Arc<CpuScheduler>,
+    /// That of the first query which is charged to it.
+    pub(crate) tenant: OnceLock<Tenant>,
     pub(crate) arrival: u64,
     /// A [`Class`]. It only rises.
     class: AtomicUsize,
@@ -132,8 +133,7 @@ impl CpuScheduler {
             back: back.map(|runtime| RunQueue::new(runtime, cores, Size::Large)),
             arrivals: AtomicU64::new(0),
             governor,
-            threads_aside: Arc::new(Semaphore::new(long_poll::THREADS_ASIDE_MAX)),
-            turns_aside: Arc::new(Semaphore::new(cores.div_ceil(2))),
+            aside: long_poll::Aside::new(cores.div_ceil(2)),
         })
     }
 
@@ -161,6 +161,7 @@ impl CpuScheduler {
     pub fn open_account_with(self: &Arc<Self>, class: Class, waits: Arc<Waits>) -> Arc<Account> {
         Arc::new(Account {
             scheduler: self.clone(),
+            tenant: OnceLock::new(),
             arrival: self.arrivals.fetch_add(1, Relaxed),
             class: AtomicUsize::new(class as usize),
             began: Instant::now(),
@@ -286,7 +287,11 @@ impl Account {
 
     /// For a part of its work that is to be ranked as a new query.
     pub fn with_own_priority(&self) -> Arc<Self> {
-        (self.scheduler).open_account_with(self.class(), self.waits.clone())
+        let account = (self.scheduler).open_account_with(self.class(), self.waits.clone());
+        if let Some(tenant) = self.tenant.get() {
+            account.tenant.get_or_init(|| tenant.clone());
+        }
+        account
     }
 
     /// The class in whose line its tasks wait. On a node without a back, no scan may go before a panel.
@@ -343,9 +348,9 @@ impl Account {
         task.join_next().await.expect("it was spawned")?
     }
 
-    fn charged<T>(&self, poll: impl FnOnce() -> T) -> T {
+    fn charged<T>(self: &Arc<Self>, poll: impl FnOnce() -> T) -> T {
         let _running = self.waits.begin(Wait::Running);
-        let (outcome, used) = long_poll::timed(&self.scheduler, poll);
+        let (outcome, used) = long_poll::timed(self, poll);
         self.used_nanos.fetch_add(used.as_nanos() as u64, Relaxed);
         self.waits.note_poll(used);
         self.note_growth();

@@ -128,6 +128,7 @@ impl Execution {
     ) -> Self {
         let (rows_searched, rows_left, whole, files_read, counters) = Default::default();
         let account = resources.scheduler.open_account();
+        account.tenant.get_or_init(|| tenant.clone());
         Self {
             regexes: Arc::default(),
             hidden: Arc::default(),
@@ -161,6 +162,7 @@ impl Execution {
 
     /// Before it has begun.
     pub fn charge_to(&mut self, account: Arc<Account>) {
+        account.tenant.get_or_init(|| self.tenant.clone());
         self.reads = account.reads();
         self.account = account;
     }

@@ -7,26 +7,35 @@
 //!
 //! 1. The runtime starts another thread in place of this one, and the scheduler adds a worker.
 //! 2. This thread takes turns with the others that have stepped aside, on half the cores. At each it
-//!    yields to writes and to small queries, as a large query does.
+//!    yields to writes and to small queries, as a large query does. The turns go round the tenants.
 //!
-//! The runtime can start only so many threads. Work that finds too many aside already is refused.
+//! The runtime can start only so many threads. Work that finds too many aside already is refused,
+//! but no tenant can have them all.
 
-use std::{cell::RefCell, pin::pin, sync::Arc, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::HashMap,
+    pin::pin,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
+use parking_lot::Mutex;
 use stratum_cpu::{Size, begin_turn, end_turn, thread_time};
+use stratum_model::Tenant;
 use tokio::{
     runtime::{Handle, RuntimeFlavor},
-    sync::OwnedSemaphorePermit,
+    sync::{OwnedSemaphorePermit, Semaphore},
     task::block_in_place,
     time::{Instant, sleep, timeout},
 };
 
-use crate::{CpuScheduler, QueryError, Result, run_queue::Worker};
+use crate::{Account, FairPool, Holding, Owner, QueryError, Result, run_queue::Worker};
 
 /// An ordinary row group takes a few milliseconds.
 const TIME_SLICE: Duration = Duration::from_millis(200);
 /// Half of what a runtime may start. With none left to take a thread's place, its timers would stop.
-pub(crate) const THREADS_ASIDE_MAX: usize = 256;
+const THREADS_ASIDE_MAX: usize = 256;
 /// A thread that returned at once would take its place in the runtime back.
 const HANDOVER_TIME: Duration = Duration::from_millis(5);
 /// How often a thread that waits for its turn asks whether its work is still wanted.
@@ -36,17 +45,59 @@ thread_local! {
     static CURRENT: RefCell<Option<Poll>> = const { RefCell::new(None) };
 }
 
+/// What the threads that have stepped aside share.
+pub(crate) struct Aside {
+    threads: Arc<FairPool>,
+    turns_at_once: usize,
+    turns: Arc<Semaphore>,
+    /// Each lets only so many of a tenant's threads queue for `turns` as could have one at once.
+    gates: Mutex<HashMap<Tenant, Weak<Semaphore>>>,
+}
+
+type Turn = [OwnedSemaphorePermit; 2];
+
+impl Aside {
+    pub(crate) fn new(turns_at_once: usize) -> Self {
+        Self {
+            // Its reserves add half as much again.
+            threads: FairPool::new(THREADS_ASIDE_MAX * 2 / 3),
+            turns_at_once,
+            turns: Semaphore::new(turns_at_once).into(),
+            gates: Mutex::default(),
+        }
+    }
+
+    fn thread(&self, tenant: &Tenant) -> Option<Holding> {
+        let (tenant, person) = (tenant.to_string().into(), Arc::default());
+        self.threads.try_take(Owner { tenant, person }, 1)
+    }
+
+    async fn turn(&self, tenant: &Tenant) -> Turn {
+        let gate = {
+            let mut gates = self.gates.lock();
+            gates.retain(|_, gate| gate.strong_count() > 0);
+            let gate = gates.get(tenant).and_then(Weak::upgrade);
+            let gate = gate.unwrap_or_else(|| Semaphore::new(self.turns_at_once).into());
+            gates.insert(tenant.clone(), Arc::downgrade(&gate));
+            gate
+        };
+        let passage = gate.acquire_owned().await;
+        [self.turns.clone().acquire_owned().await, passage]
+            .map(|it| it.expect("it is never closed"))
+    }
+}
+
 struct Poll {
-    scheduler: Arc<CpuScheduler>,
+    account: Arc<Account>,
     /// When its time slice began, by the wall's clock and by the thread's.
     since: (Instant, Duration),
     /// From when it first steps aside.
-    aside: Option<(OwnedSemaphorePermit, Worker)>,
-    turn: Option<OwnedSemaphorePermit>,
+    aside: Option<(Holding, Worker)>,
+    turn: Option<Turn>,
 }
 
 /// Runs one poll of a query's task, and says how much CPU time it took.
-pub(crate) fn timed<T>(scheduler: &Arc<CpuScheduler>, poll: impl FnOnce() -> T) -> (T, Duration) {
+pub(crate) fn timed<T>(account: &Arc<Account>, poll: impl FnOnce() -> T) -> (T, Duration) {
     struct End;
     impl Drop for End {
         fn drop(&mut self) {
@@ -55,7 +106,7 @@ pub(crate) fn timed<T>(scheduler: &Arc<CpuScheduler>, poll: impl FnOnce() -> T) 
     }
     let (started, _end) = (thread_time(), End);
     CURRENT.set(Some(Poll {
-        scheduler: scheduler.clone(),
+        account: account.clone(),
         since: (Instant::now(), started),
         aside: None,
         turn: None,
@@ -85,10 +136,10 @@ pub(crate) fn step_aside(now: Instant, check: impl Fn() -> Result<()>) -> Result
         if runtime.runtime_flavor() != RuntimeFlavor::MultiThread {
             return Ok(());
         }
-        let scheduler = &poll.scheduler;
+        let scheduler = &poll.account.scheduler;
+        let tenant = poll.account.tenant.get().cloned().unwrap_or_default();
         if poll.aside.is_none() {
-            let thread = scheduler.threads_aside.clone().try_acquire_owned();
-            let thread = thread.map_err(|_| {
+            let thread = scheduler.aside.thread(&tenant).ok_or_else(|| {
                 let message = "too many slow patterns are running on this node: simplify the pattern, or try again";
                 QueryError::Overloaded(message.to_owned())
             })?;
@@ -99,13 +150,13 @@ pub(crate) fn step_aside(now: Instant, check: impl Fn() -> Result<()>) -> Result
         let wait = async {
             sleep(HANDOVER_TIME).await;
             let mut turn = pin!(async {
-                let turn = scheduler.turns_aside.clone().acquire_owned().await;
+                let turn = scheduler.aside.turn(&tenant).await;
                 begin_turn(Size::Large).await;
                 turn
             });
             loop {
                 match timeout(LOOK_PERIOD, &mut turn).await {
-                    Ok(turn) => return Ok::<_, QueryError>(turn.ok()),
+                    Ok(turn) => return Ok::<_, QueryError>(Some(turn)),
                     Err(_) => check()?,
                 }
             }
@@ -122,7 +173,7 @@ mod tests {
     use tokio::task::JoinSet;
 
     use super::*;
-    use crate::Interrupt;
+    use crate::{CpuScheduler, Interrupt};
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
     async fn searches_that_never_yield_keep_out_no_other_query() {
@@ -158,7 +209,9 @@ mod tests {
     #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
     async fn a_slow_search_is_refused_before_the_runtime_is_out_of_threads() {
         let scheduler = CpuScheduler::new(1, Duration::MAX, None, Governor::unlimited());
-        let _others = (scheduler.threads_aside).try_acquire_many(THREADS_ASIDE_MAX as u32);
+        let _others = Vec::from_iter(std::iter::from_fn(|| {
+            scheduler.aside.thread(&Tenant::default())
+        }));
         let interrupt = Interrupt::at(Instant::now() + Duration::from_mins(1));
         let search = async move {
             loop {
@@ -167,5 +220,29 @@ mod tests {
         };
         let outcome: Result<()> = scheduler.open_account().run(search).await;
         assert!(matches!(outcome, Err(QueryError::Overloaded(_))));
+    }
+
+    #[tokio::test]
+    async fn a_tenants_crowd_leaves_another_a_thread_and_the_next_turn() {
+        let aside = Aside::new(1);
+        let [noisy, quiet]: [Tenant; 2] = ["noisy", "quiet"].map(|it| it.parse().unwrap());
+        let threads = Vec::from_iter(std::iter::from_fn(|| aside.thread(&noisy)));
+        assert!(aside.thread(&quiet).is_some());
+        let of_tenant = |it: usize| aside.thread(&format!("t{it}").parse().unwrap());
+        let of_others = Vec::from_iter((0..).map_while(of_tenant));
+        assert_eq!(threads.len() + of_others.len(), THREADS_ASIDE_MAX);
+
+        let running = aside.turn(&noisy).await;
+        let mut crowd = pin!(futures::future::join_all(
+            (0..20).map(|_| aside.turn(&noisy))
+        ));
+        let mut newcomer = pin!(aside.turn(&quiet));
+        assert!(
+            futures::poll!(&mut crowd).is_pending() && futures::poll!(&mut newcomer).is_pending()
+        );
+        drop(running);
+        assert!(
+            futures::poll!(&mut crowd).is_pending() && futures::poll!(&mut newcomer).is_ready()
+        );
     }
 }

@@ -91,6 +91,8 @@ pub(crate) fn guesses(
             found.push(edit(reason, &[(term.whole(), &format!("{column}:{id}"))]));
         }
     }
+    // Each look-up reads the whole vocabulary, and may give a guess.
+    let mut look_ups = 0..GUESSES_MAX;
     for term in &terms {
         let (Some(name), Some(name_at)) = (&term.field, &term.name_at) else {
             continue;
@@ -108,7 +110,8 @@ pub(crate) fn guesses(
             found.push(edit(reason, &[(term.whole(), &list)]));
         }
         if matches!(field, Field::Either(..)) && !known.fields.contains(name) {
-            let near = nearest(name, known.fields.iter().map(String::as_str));
+            let fields = known.fields.iter().map(String::as_str);
+            let near = look_ups.next().and_then(|_| nearest(name, fields));
             found.extend(near.map(|near| {
                 edit(
                     format!("There is a field `{near}`, and none was seen named `{name}`."),
@@ -117,15 +120,15 @@ pub(crate) fn guesses(
             }));
         } else if field == names.field("service") && !known.services.contains(&term.value.as_str())
         {
-            found.extend(
-                nearest(&term.value, known.services.iter().copied()).map(|near| {
-                    let reason = format!(
-                        "There is a service `{near}`, and none named `{}`.",
-                        term.value
-                    );
-                    edit(reason, &[(term.at.clone(), &spell_value(near))])
-                }),
-            );
+            let services = known.services.iter().copied();
+            let near = look_ups.next().and_then(|_| nearest(&term.value, services));
+            found.extend(near.map(|near| {
+                let reason = format!(
+                    "There is a service `{near}`, and none named `{}`.",
+                    term.value
+                );
+                edit(reason, &[(term.at.clone(), &spell_value(near))])
+            }));
         }
         let finds_text = term.pasted.is_some() && !matches!(field, Field::Column(_));
         if term.form == Form::Word && !finds_text && term.comparison == Comparison::Is {
@@ -289,19 +292,80 @@ fn elsewhere(filter: &Query, names: &Names) -> Vec<(&'static str, &'static str, 
 /// One that is a slip or two away, or else the shortest that has `typed` in it.
 fn nearest<'a>(typed: &str, known: impl Iterator<Item = &'a str> + Clone) -> Option<&'a str> {
     let typed = typed.to_lowercase();
-    let slips_max = (typed.chars().count() / 3).clamp(1, 2);
+    let letters = Vec::from_iter(typed.chars());
+    let slips_max = (letters.len() / 3).clamp(1, 2);
     let is_comparable = |it: &&str| it.len().abs_diff(typed.len()) <= 4 * slips_max;
-    let slips = |it: &'a str| (strsim::osa_distance(&typed, &it.to_lowercase()), it);
-    let near = known
-        .clone()
-        .filter(is_comparable)
-        .map(slips)
-        .min()
-        .filter(|it| it.0 <= slips_max);
+    let slips = |it: &'a str| {
+        let other = Vec::from_iter(it.to_lowercase().chars());
+        Some((slips_between(&letters, &other, slips_max)?, it))
+    };
+    let near = known.clone().filter(is_comparable).filter_map(slips).min();
     let longer = || {
         known
             .filter(|it| it.to_lowercase().contains(&typed))
             .min_by_key(|it| (it.len(), *it))
     };
     near.map(|it| it.1).or_else(longer)
+}
+
+/// How many letters are wrong, missing, extra or swapped, unless that is over `most`. For a small `most` this
+/// takes linear time, where a whole edit distance takes the product of the lengths.
+fn slips_between<T: PartialEq>(a: &[T], b: &[T], most: usize) -> Option<usize> {
+    let same = a.iter().zip(b).take_while(|(a, b)| a == b).count();
+    let (a, b) = (&a[same..], &b[same..]);
+    if a.is_empty() || b.is_empty() {
+        return Some(a.len() + b.len()).filter(|&it| it <= most);
+    }
+    let left = most.checked_sub(1)?;
+    let is_swap = a.get(1) == b.first() && b.get(1) == a.first();
+    let skips = [(1, 1), (1, 0), (0, 1)]
+        .into_iter()
+        .chain(is_swap.then_some((2, 2)));
+    let rests = skips.filter_map(|(of_a, of_b)| slips_between(&a[of_a..], &b[of_b..], left));
+    Some(1 + rests.min()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn slips_are_the_edit_distance_of_all_short_words() {
+        let of_length =
+            |length| std::iter::repeat_n("abc".chars(), length).multi_cartesian_product();
+        let words = Vec::from_iter((0..=5).flat_map(of_length));
+        for (a, b) in itertools::iproduct!(&words, &words) {
+            let distance = strsim::osa_distance(&String::from_iter(a), &String::from_iter(b));
+            let expected = (distance <= 2).then_some(distance);
+            assert_eq!(slips_between(a, b, 2), expected, "{a:?}, {b:?}");
+        }
+    }
+
+    #[test]
+    fn long_names_are_compared_in_linear_time() {
+        struct Letter<'a>(usize, &'a Cell<usize>);
+        impl PartialEq for Letter<'_> {
+            fn eq(&self, other: &Self) -> bool {
+                self.1.set(self.1.get() + 1);
+                self.0 == other.0
+            }
+        }
+        for (length, period) in itertools::iproduct!([700, 7000], 1..4) {
+            let steps = Cell::new(0);
+            let name = |odd| {
+                let letter = |at| {
+                    if at % (length / 3) == 0 {
+                        odd
+                    } else {
+                        at % period
+                    }
+                };
+                Vec::from_iter((0..length).map(|at| Letter(letter(at), &steps)))
+            };
+            assert_eq!(slips_between(&name(8), &name(9), 2), None);
+            assert!(steps.get() < 21 * length, "{steps:?}");
+        }
+    }
 }

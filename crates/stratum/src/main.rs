@@ -3,6 +3,7 @@
 mod access;
 mod allocator;
 mod commands;
+mod exit;
 mod flags;
 mod machine;
 mod notifications;
@@ -67,7 +68,11 @@ enum Command {
     Completion { shell: clap_complete::Shell },
 }
 
-fn main() -> ExitCode {
+fn main() {
+    exit::now(run())
+}
+
+fn run() -> ExitCode {
     let arguments = std::env::args_os().collect();
     let arguments = stratum_cli::with_flags_apart(&Command::command(), arguments);
     let done = match Command::parse_from(arguments) {

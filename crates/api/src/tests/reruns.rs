@@ -172,8 +172,12 @@ async fn every_kind_of_answer_is_whole_after_a_second_run() {
 
     let stream = || {
         let handle = flight::handle::Handle::new(sql.to_owned());
-        let messages =
-            flight::statement::run(QueryNode::clone(&node), super::ANYONE.clone(), handle);
+        let messages = flight::statement::run(
+            QueryNode::clone(&node),
+            super::ANYONE.clone(),
+            handle,
+            flight::unsent::Unsent::default(),
+        );
         messages.try_collect::<Vec<_>>()
     };
     let undisturbed = stream().await.unwrap();

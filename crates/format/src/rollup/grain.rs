@@ -89,4 +89,24 @@ mod tests {
             prop_assert!(hull == finest.within(times) || hull.is_empty() && finest.within(times).is_empty());
         }
     }
+
+    #[test]
+    fn tiles_leave_no_gap_at_the_ends_of_time() {
+        for length in [0, 1, SECOND, 7 * SECOND, MINUTE, HOUR, DAY] {
+            for times in [
+                TimeRange::since(Nanos::MAX - length),
+                TimeRange::until(Nanos::MIN + length),
+            ] {
+                let mut tiles = Grain::Hour.tile(Grain::Second, times, |_| false);
+                tiles.sort_by_key(|tile| tile.1);
+                assert!(
+                    tiles
+                        .windows(2)
+                        .all(|pair| pair[0].1.max + 1 == pair[1].1.min),
+                    "{tiles:?}"
+                );
+                assert_eq!(tiles.is_empty(), length < SECOND, "{tiles:?}");
+            }
+        }
+    }
 }

@@ -8,6 +8,7 @@ mod metadata;
 mod portable;
 mod session;
 pub mod statement;
+pub mod unsent;
 
 use arrow_flight::flight_service_server::FlightServiceServer;
 use axum::{
@@ -25,7 +26,7 @@ use stratum_http::{
 use stratum_query_http::{DescribedRouter, QueryNode};
 use tower::ServiceExt;
 
-use self::session::Session;
+use self::{session::Session, unsent::Unsent};
 
 /// Twice the longest SQL.
 const REQUEST_BYTES_MAX: usize = 512 << 10;
@@ -44,15 +45,17 @@ pub fn routes(router: DescribedRouter) -> DescribedRouter {
 
 async fn call(State(node): State<QueryNode>, principal: Principal, request: Request) -> Response {
     let asked: Asked = request.extensions().get().cloned().unwrap_or_default();
+    let unsent = Unsent::default();
     let service = FlightServiceServer::new(Session {
         node,
         principal,
         asked: asked.clone(),
+        unsent: unsent.clone(),
     })
     .max_decoding_message_size(REQUEST_BYTES_MAX);
     let request = request.map(body::with_deadline);
     let response = service.oneshot(request).await.into_response();
     // Other calls ask for no rows.
     asked.0.get_or_init(String::new);
-    response
+    response.map(|body| unsent.attach_to(body))
 }

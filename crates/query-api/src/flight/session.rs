@@ -26,7 +26,7 @@ use stratum_query_http::QueryNode;
 use tokio::time::Instant;
 use tonic::{Request, Response, Status, Streaming};
 
-use super::{handle::Handle, metadata, statement};
+use super::{handle::Handle, metadata, statement, unsent::Unsent};
 
 type FlightResult<T> = Result<Response<T>, Status>;
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
@@ -35,6 +35,7 @@ pub struct Session {
     pub node: QueryNode,
     pub principal: Principal,
     pub asked: Asked,
+    pub unsent: Unsent,
 }
 
 enum Wanted {
@@ -138,9 +139,14 @@ impl FlightService for Session {
             match Wanted::decode(&request.get_ref().ticket, self.now())? {
                 Wanted::Rows(handle) => {
                     self.asked.0.get_or_init(|| handle.sql.clone());
-                    statement::run(self.node.clone(), self.principal.clone(), handle)
-                        .err_into()
-                        .boxed()
+                    statement::run(
+                        self.node.clone(),
+                        self.principal.clone(),
+                        handle,
+                        self.unsent.clone(),
+                    )
+                    .err_into()
+                    .boxed()
                 }
                 Wanted::Metadata(batch) => FlightDataEncoderBuilder::new()
                     .build(stream::iter([Ok(batch)]))
@@ -268,6 +274,7 @@ mod tests {
         let catalog = catalog.unwrap();
         catalog.ready().await;
         let session = Session {
+            unsent: Unsent::default(),
             node: QueryNode::clone(&node_that_queries_on(
                 runtime::Handle::current(),
                 catalog,

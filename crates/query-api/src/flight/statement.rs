@@ -16,13 +16,13 @@ use arrow_flight::{FlightData, encode::FlightDataEncoderBuilder, error::FlightEr
 use futures::{Stream, StreamExt, TryStreamExt, future::ready, stream};
 use serde_json::json;
 use stratum_http::{access::Principal, failure::Failure};
-use stratum_query::{Batches, Owner, QueryError};
+use stratum_query::{Batches, QueryError};
 use stratum_query_http::{Queries, QueryNode};
 use tokio::sync::mpsc;
 
-use super::{handle::Handle, portable};
+use super::{handle::Handle, portable, unsent::Unsent};
 
-/// An answer up to this size cannot hold much, so any number may be under way.
+/// So much of an answer is charged to the memory for replies. A longer one also takes one of a few places.
 const SMALL_BYTES_MAX: usize = 1 << 20;
 
 /// Plans the query, but reads no rows.
@@ -53,10 +53,10 @@ pub fn run(
     node: QueryNode,
     principal: Principal,
     handle: Handle,
+    unsent: Unsent,
 ) -> impl Stream<Item = Result<FlightData, Failure>> {
     // One message waits while the next is made.
     let (sender, mut receiver) = mpsc::channel(1);
-    let owner = principal.owner();
     let outcome = async move {
         let sent = Arc::new(AtomicUsize::new(0));
         let counted = sent.clone();
@@ -67,7 +67,7 @@ pub fn run(
             Ok(queries
                 .engine
                 .stream_sql(&queries.tenant, &sql, timeout, |batches| {
-                    send(batches, sender, &sent, &queries, owner)
+                    send(batches, sender, &sent, &queries, &unsent)
                 })
                 .await?)
         })
@@ -91,7 +91,7 @@ async fn send(
     sender: mpsc::Sender<FlightData>,
     sent: &AtomicUsize,
     queries: &Queries,
-    owner: Owner,
+    unsent: &Unsent,
 ) -> Result<(), QueryError> {
     let schema = portable::schema(&schema);
     // The encoder would cut a batch into equal numbers of rows, whatever their sizes.
@@ -108,7 +108,8 @@ async fn send(
         }
         other => QueryError::Invalid(format!("cannot send this result over Flight: {other}")),
     });
-    let (mut bytes, mut place) = (0, None);
+    let mut bytes = 0;
+    unsent.clear();
     if sent.load(Relaxed) > 0 {
         messages.try_next().await?;
     }
@@ -117,19 +118,18 @@ async fn send(
         if !muted.is_empty() {
             message.app_metadata = json!({ "muted": muted }).to_string().into();
         }
-        bytes += message.data_body.len();
-        if bytes > SMALL_BYTES_MAX && place.is_none() {
-            let busy = || {
-                QueryError::Overloaded(
-                    "too many large results are being streamed: try again".to_owned(),
-                )
-            };
-            place = Some(
-                queries
-                    .large_streams
-                    .try_take(owner.clone(), 1)
-                    .ok_or_else(busy)?,
+        if bytes <= SMALL_BYTES_MAX {
+            let (replies, more) = (
+                &queries.replies,
+                message.data_header.len() + message.data_body.len(),
             );
+            bytes += more;
+            let holding = match bytes <= SMALL_BYTES_MAX {
+                true => replies.reserve(more),
+                false => queries.large_streams.try_take(replies.owner.clone(), 1),
+            };
+            let busy = "too many large results are being streamed: try again";
+            unsent.keep(holding.ok_or_else(|| QueryError::Overloaded(busy.to_owned()))?);
         }
         sender
             .send(message)
@@ -164,8 +164,13 @@ mod tests {
             let [planned, read] = [(); 2].map(|()| Handle::new("SELECT 1".to_owned()));
             let anyone = Principal::default();
             let described = describe(&node, &anyone, &planned);
-            let streamed =
-                run(QueryNode::clone(&node), anyone.clone(), read).try_collect::<Vec<_>>();
+            let streamed = run(
+                QueryNode::clone(&node),
+                anyone.clone(),
+                read,
+                Unsent::default(),
+            )
+            .try_collect::<Vec<_>>();
             let both = timeout(
                 2 * node.timeout_max().unwrap(),
                 futures::future::join(described, streamed),

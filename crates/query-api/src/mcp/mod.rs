@@ -11,7 +11,7 @@ mod trace_tree;
 use std::sync::Arc;
 
 use axum::{
-    body::{Body, Bytes},
+    body::{Body, Bytes, to_bytes},
     extract::{Request, State},
     response::{IntoResponse, Response},
 };
@@ -56,6 +56,20 @@ pub fn routes(router: DescribedRouter) -> DescribedRouter {
 
 async fn call(
     State(node): State<QueryNode>,
+    principal: Principal,
+    request: Request,
+) -> Result<Response, Failure> {
+    // A reply repeats its call's id, so it can be as large as a request, and the client may never read it.
+    let reply = reply_to(node.clone(), principal.clone(), request).await?;
+    let (head, body) = reply.into_parts();
+    let body = to_bytes(body, usize::MAX).await;
+    let body = body.map_err(|error| Failure::new(StatusCode::INTERNAL_SERVER_ERROR, error))?;
+    let body = node.charge_reply(&principal, &body)?;
+    Ok(Response::from_parts(head, body.into()))
+}
+
+async fn reply_to(
+    node: QueryNode,
     principal: Principal,
     request: Request,
 ) -> Result<Response, Failure> {
@@ -109,4 +123,43 @@ async fn call(
     }
     let list = [b"[", &answers.join(&b',')[..], b"]"].concat();
     Ok(([(CONTENT_TYPE, "application/json")], list).into_response())
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_api::testing::node_that_queries_on;
+    use stratum_catalog::Catalog;
+    use stratum_store::Store;
+    use tokio::runtime::Handle;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn unread_replies_are_bounded_until_they_are_dropped() {
+        let store = Store::in_memory();
+        let catalog = Catalog::for_tests(store.clone()).await;
+        let node = node_that_queries_on(Handle::current(), catalog, store);
+        let id = "x".repeat(1_900_000);
+        let message = json!({ "jsonrpc": "2.0", "id": id, "method": "ping" }).to_string();
+        let ask = || {
+            let request = Request::post(audit::MCP_PATH).header(CONTENT_TYPE, "application/json");
+            let request = request.body(Body::from(message.clone())).unwrap();
+            call(
+                State(QueryNode::clone(&node)),
+                Principal::default(),
+                request,
+            )
+        };
+        let mut unread = Vec::new();
+        let refusal = loop {
+            match ask().await {
+                Ok(reply) => unread.push(reply),
+                Err(failure) => break failure,
+            }
+            assert!(unread.len() < 300, "none is refused");
+        };
+        assert_eq!(refusal.status, StatusCode::TOO_MANY_REQUESTS);
+        drop(unread);
+        assert_eq!(ask().await.unwrap().status(), StatusCode::OK);
+    }
 }

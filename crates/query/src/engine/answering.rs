@@ -23,7 +23,7 @@ use tracing::Instrument;
 
 use super::{Answer, Asker, Engine, Inner, Terms};
 use crate::{
-    admission::Ticket,
+    admission::{Lane, Ticket},
     present,
     progress::{Progress, RecordedQuery, Watch},
     session::{Scans, Session},
@@ -124,17 +124,17 @@ impl Engine {
         let options = &terms.options;
         // No longer, or the snapshot's files could be deleted under the query.
         let timeout = options.timeout.min(catalog.settings().query_timeout_max);
-        let class = match terms.kind {
-            _ if self.1.class == Class::Background => "background",
-            "sql" | "sql_stream" => "sql",
-            "trace" => "trace",
-            _ => "search",
+        let lane = match terms.kind {
+            _ if self.1.class == Class::Background => Lane::Background,
+            "sql" | "sql_stream" => Lane::Sql,
+            "trace" => Lane::Trace,
+            _ => Lane::Search,
         };
         let owner = Owner {
-            tenant: format!("{tenant} {class}").into(),
+            tenant: tenant.to_string().into(),
             person: self.1.person.clone(),
         };
-        let ticket = admission.enter(owner, self.1.class, timeout)?;
+        let ticket = admission.enter(owner, lane, timeout)?;
         let is_sql = matches!(terms.kind, "search" | "sql" | "sql_stream");
         let sql = is_sql.then_some(terms.text.as_str());
         let log = self.1.log.clone().unwrap_or_else(RequestLog::begin);
@@ -182,6 +182,7 @@ impl Engine {
             Ok(answer) => answer,
             Err(_) => Err(QueryError::Deadline),
         };
+        drop(query);
         stopwatch.stop(answer.as_ref().map(drop));
         if let Err(error) = &answer {
             stratum_telemetry::fail(&span, without_values(error));

@@ -167,8 +167,8 @@ impl Results {
             // A partial answer needs time to learn which files the bucket does not deliver.
             let (now, end) = (Instant::now(), query.deadline);
             let give_up = query.partial_at.map_or(end, |_| now + (end - now) / 4);
-            let wait = timeout_at(give_up, self.cache().long_turn(key, &query.account));
-            turn = wait.await.ok().flatten();
+            let wait = (self.cache()).long_turn(key, &query.account, asked.wanted.times.max);
+            turn = timeout_at(give_up, wait).await.ok().flatten();
             found = self.find(query, asked, request)?;
         }
         let (mut batches, new) = match found {

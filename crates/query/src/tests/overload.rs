@@ -8,13 +8,13 @@ use futures::{FutureExt, future::join_all};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use stratum_memory::Governor;
-use stratum_scan::{Class, CpuScheduler, Owner, QueryError, Result};
+use stratum_scan::{CpuScheduler, Owner, QueryError, Result};
 use tokio::{
     task::JoinSet,
     time::{Instant, advance, sleep, sleep_until, timeout},
 };
 
-use crate::admission::Admission;
+use crate::admission::{Admission, Lane};
 
 const RUN: Duration = Duration::from_mins(4);
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -48,12 +48,12 @@ struct Record {
 }
 
 impl Node {
-    async fn ask(self: &Arc<Self>, person: usize, class: Class, cost: Duration) -> Result<()> {
+    async fn ask(self: &Arc<Self>, person: usize, lane: Lane, cost: Duration) -> Result<()> {
         let owner = Owner {
-            tenant: format!("{class:?}").into(),
+            tenant: "shop".into(),
             person: person.to_string().into(),
         };
-        let ticket = self.admission.enter(owner, class, TIMEOUT);
+        let ticket = self.admission.enter(owner, lane, TIMEOUT);
         let ticket = ticket.inspect_err(|_| self.record.lock().refused_at_once += 1)?;
         let run = async {
             let started = ticket.start(&Arc::default()).await;
@@ -96,7 +96,7 @@ impl Node {
                 false => random.random_range(10..60),
             };
             let (asked, cost) = (Instant::now(), Duration::from_millis(millis));
-            let outcome = self.ask(person, Class::Person, cost).await;
+            let outcome = self.ask(person, Lane::Search, cost).await;
             let mut record = self.record.lock();
             record.peoples_waits.push(asked.elapsed());
             record.peoples_failures += usize::from(outcome.is_err());
@@ -113,7 +113,7 @@ impl Node {
                 sleep_until(due).await;
                 due += REFRESH;
                 while Instant::now() < due {
-                    let is_answered = self.ask(person, Class::Background, cost).await.is_ok();
+                    let is_answered = self.ask(person, Lane::Background, cost).await.is_ok();
                     {
                         let mut record = self.record.lock();
                         record.oldest_panel = record.oldest_panel.max(answered.elapsed());
@@ -200,7 +200,7 @@ async fn one_who_floods_a_line_is_refused_at_once_and_the_others_are_not() {
     let (admission, waits) = (Admission::new(scheduler, 2), Arc::default());
     let enter = |person: &str| {
         let (tenant, person) = ("shop".into(), person.into());
-        admission.enter(Owner { tenant, person }, Class::Person, TIMEOUT)
+        admission.enter(Owner { tenant, person }, Lane::Search, TIMEOUT)
     };
     let tickets = Vec::from_iter((0..100).map(|_| enter("flood").unwrap()));
     let _place = tickets[0].start(&waits).await.unwrap();
@@ -215,4 +215,63 @@ async fn one_who_floods_a_line_is_refused_at_once_and_the_others_are_not() {
     );
     assert!((starts.iter()).all(|it| matches!(it, Err(QueryError::Overloaded(_)))));
     assert!(began.elapsed() < TIMEOUT && enter("flood").is_ok());
+}
+
+/// One with the places of a node of 1 GiB.
+fn small_node() -> Arc<Admission> {
+    let scheduler = CpuScheduler::new(1, Duration::MAX, None, Governor::unlimited());
+    Admission::new(scheduler, 21).into()
+}
+
+fn owner(tenant: &str, person: &str) -> Owner {
+    let (tenant, person) = (tenant.into(), person.into());
+    Owner { tenant, person }
+}
+
+/// Ann's twenty queries in each lane, which hold their places for good, after a minute.
+async fn endless_queries(admission: &Arc<Admission>, lanes: &[Lane]) -> JoinSet<()> {
+    let mut queries = JoinSet::new();
+    for (&lane, _) in itertools::iproduct!(lanes, 0..20) {
+        let admission = admission.clone();
+        queries.spawn(async move {
+            let ticket = admission.enter(owner("shop", "ann"), lane, RUN).unwrap();
+            let _place = ticket.start(&Arc::default()).await.unwrap();
+            std::future::pending().await
+        });
+    }
+    sleep(Duration::from_mins(1)).await;
+    queries
+}
+
+#[tokio::test(start_paused = true)]
+async fn endless_queries_of_several_lanes_keep_out_no_tenant_and_no_colleague() {
+    let lanes = [Lane::Sql, Lane::Background, Lane::Search, Lane::Trace];
+    for flooded in 1..=lanes.len() {
+        let admission = small_node();
+        let _queries = endless_queries(&admission, &lanes[..flooded]).await;
+        for (tenant, lane) in itertools::iproduct!(["bank", "shop"], lanes) {
+            let ticket = admission
+                .enter(owner(tenant, "bob"), lane, TIMEOUT)
+                .unwrap();
+            ticket.start(&Arc::default()).await.unwrap();
+        }
+        assert!(
+            admission
+                .enter(owner("shop", "ann"), Lane::Sql, TIMEOUT)
+                .is_err()
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_tenants_lanes_cannot_fill_the_room_for_waiting_queries() {
+    let admission = small_node();
+    let enter = |tenant, person: u32, lane| {
+        (admission.enter(owner(tenant, &person.to_string()), lane, TIMEOUT)).ok()
+    };
+    let flood = |lane| Vec::from_iter((0..).map_while(|it| enter("shop", it, lane)));
+    let tickets = [Lane::Background, Lane::Sql].map(flood);
+    assert!(!tickets[1].is_empty() && enter("bank", 0, Lane::Trace).is_some());
+    drop(tickets);
+    assert!(enter("shop", 0, Lane::Sql).is_some());
 }

@@ -10,7 +10,7 @@ use arrow::array::{Array, RecordBatch};
 use foyer::{Cache, CacheBuilder, S3FifoConfig};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use stratum_model::Digest;
+use stratum_model::{Digest, Nanos};
 use stratum_store::Wait;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -26,6 +26,8 @@ const LOOK_PERIOD: Duration = Duration::from_millis(50);
 /// The query that is working out a key's states.
 struct Worker {
     account: Arc<Account>,
+    /// The end of its times. A query whose times end earlier may need far less than this work.
+    until: Nanos,
     ended: CancellationToken,
 }
 
@@ -143,18 +145,26 @@ impl AggregateCache {
     /// all go ahead at once. A large worker may not get the processor for long, so one small waiter takes its place.
     pub async fn turn(&self, key: Digest, account: &Arc<Account>) -> Option<Turn<'_>> {
         let is_worth_waiting_for = |worker: &Account| worker.is_large() <= account.is_large();
-        self.turn_unless(key, account, is_worth_waiting_for).await
+        self.turn_unless(key, account, Nanos::MAX, is_worth_waiting_for)
+            .await
     }
 
-    /// As [`Self::turn`], for so much work that it may be what makes a query large. Any query waits for any other.
-    pub async fn long_turn(&self, key: Digest, account: &Arc<Account>) -> Option<Turn<'_>> {
-        self.turn_unless(key, account, |_| true).await
+    /// As [`Self::turn`], for so much work that it may be what makes a query large. A small query waits for a large one.
+    /// But it takes the place of a worker whose times go on beyond its own, which end at `until`.
+    pub async fn long_turn(
+        &self,
+        key: Digest,
+        account: &Arc<Account>,
+        until: Nanos,
+    ) -> Option<Turn<'_>> {
+        self.turn_unless(key, account, until, |_| true).await
     }
 
     async fn turn_unless(
         &self,
         key: Digest,
         account: &Arc<Account>,
+        until: Nanos,
         is_worth_waiting_for: impl Fn(&Account) -> bool,
     ) -> Option<Turn<'_>> {
         loop {
@@ -162,12 +172,16 @@ impl AggregateCache {
                 let mut working = self.working.lock();
                 match working
                     .get(&key)
-                    .filter(|it| is_worth_waiting_for(&it.account))
+                    .filter(|it| it.until <= until && is_worth_waiting_for(&it.account))
                 {
                     Some(worker) => worker.clone(),
                     None => {
                         let (account, ended) = (account.clone(), CancellationToken::new());
-                        let worker = Arc::new(Worker { account, ended });
+                        let worker = Arc::new(Worker {
+                            account,
+                            until,
+                            ended,
+                        });
                         working.insert(key, worker.clone());
                         return Some(Turn {
                             cache: self,
@@ -279,5 +293,16 @@ mod tests {
         };
         let (turns, ()) = tokio::join!(join_all((0..5).map(wait)), turn_large);
         assert_eq!(turns.into_iter().filter(|&it| it).count(), 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nobody_waits_for_work_that_ends_later_than_theirs() {
+        let (cache, key) = (AggregateCache::new(1 << 20).unwrap(), Digest::of(0));
+        let scheduler = CpuScheduler::new(1, Duration::MAX, None, Governor::unlimited());
+        let account = scheduler.open_account();
+        let turn = |until| timeout(LOOK_PERIOD, cache.long_turn(key, &account, until));
+        let _wider = turn(19).await.unwrap().unwrap();
+        assert!(turn(19).await.is_err() && turn(20).await.is_err());
+        assert!(turn(17).await.unwrap().is_some());
     }
 }

@@ -123,10 +123,9 @@ impl EdgeCount {
         if files.is_empty() {
             return Ok(());
         }
-        let _turn = (self
-            .cache()
-            .long_turn(self.fingerprint, &scan.query.account))
-        .await;
+        // A list is of the whole period, wherever in it the range ends.
+        let (account, until) = (&scan.query.account, period_of(scan.request.times).max);
+        let _turn = (self.cache().long_turn(self.fingerprint, account, until)).await;
         self.count_cached(&mut files, &results).await?;
         match files.is_empty() {
             true => Ok(()),
