@@ -351,10 +351,14 @@ impl Account {
     fn charged<T>(self: &Arc<Self>, poll: impl FnOnce() -> T) -> T {
         let _running = self.waits.begin(Wait::Running);
         let (outcome, used) = long_poll::timed(self, poll);
-        self.used_nanos.fetch_add(used.as_nanos() as u64, Relaxed);
         self.waits.note_poll(used);
-        self.note_growth();
         outcome
+    }
+
+    /// One of its tasks has used this much `cpu` time.
+    pub(crate) fn charge(&self, cpu: Duration) {
+        self.used_nanos.fetch_add(nanos(cpu), Relaxed);
+        self.note_growth();
     }
 
     /// Lets more urgent queries go first, and waits while this one has a permit for each core.

@@ -91,12 +91,21 @@ struct Poll {
     account: Arc<Account>,
     /// When its time slice began, by the wall's clock and by the thread's.
     since: (Instant, Duration),
+    /// The thread's clock when the account was last charged.
+    charged_until: Duration,
     /// From when it first steps aside.
     aside: Option<(Holding, Worker)>,
     turn: Option<Turn>,
 }
 
-/// Runs one poll of a query's task, and says how much CPU time it took.
+impl Poll {
+    fn charge(&mut self, now: Duration) {
+        let before = std::mem::replace(&mut self.charged_until, now);
+        self.account.charge(now.saturating_sub(before));
+    }
+}
+
+/// Runs one poll of a query's task, charges its CPU time to the account, and says how much that was.
 pub(crate) fn timed<T>(account: &Arc<Account>, poll: impl FnOnce() -> T) -> (T, Duration) {
     struct End;
     impl Drop for End {
@@ -108,10 +117,15 @@ pub(crate) fn timed<T>(account: &Arc<Account>, poll: impl FnOnce() -> T) -> (T, 
     CURRENT.set(Some(Poll {
         account: account.clone(),
         since: (Instant::now(), started),
+        charged_until: started,
         aside: None,
         turn: None,
     }));
-    (poll(), thread_time().saturating_sub(started))
+    let (outcome, ended) = (poll(), thread_time());
+    if let Some(mut poll) = CURRENT.take() {
+        poll.charge(ended);
+    }
+    (outcome, ended.saturating_sub(started))
 }
 
 /// Since this thread's poll began, or last had a turn. Zero outside a query's tasks.
@@ -132,6 +146,8 @@ pub(crate) fn step_aside(now: Instant, check: impl Fn() -> Result<()>) -> Result
         let Some(poll) = poll.as_mut().filter(is_long) else {
             return Ok(());
         };
+        // Others wait for the shared work of a query that still seems small.
+        poll.charge(thread_time());
         let runtime = Handle::current();
         if runtime.runtime_flavor() != RuntimeFlavor::MultiThread {
             return Ok(());
@@ -244,5 +260,20 @@ mod tests {
         assert!(
             futures::poll!(&mut crowd).is_pending() && futures::poll!(&mut newcomer).is_ready()
         );
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn a_query_turns_large_within_a_long_poll() {
+        let scheduler = CpuScheduler::new(1, TIME_SLICE, None, Governor::unlimited());
+        let interrupt = Interrupt::at(Instant::now() + Duration::from_mins(1));
+        let account = scheduler.open_account();
+        let own = account.clone();
+        let search = async move {
+            while !own.is_large() {
+                interrupt.check()?;
+            }
+            Ok(())
+        };
+        assert_eq!(account.run(search).await, Ok(()));
     }
 }
