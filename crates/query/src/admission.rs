@@ -19,13 +19,14 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use stratum_scan::{
     Account, Class, CpuScheduler, FairPermit, FairPool, FairSemaphore, Holding, Owner, QueryError,
     Result, count_down,
 };
 use stratum_store::{Wait, Waits};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 /// Queries that run or wait. 200 dashboards of nine panels, opened together, must fit.
 const QUERIES_MAX: usize = 4096;
@@ -33,6 +34,9 @@ const QUERIES_MAX: usize = 4096;
 const TENANT_QUERIES_MAX: usize = QUERIES_MAX + QUERIES_MAX / 4 + QUERIES_MAX / 8;
 /// An idle door passes hundreds a second. There are several so that they can be shared fairly.
 const DOORS: usize = 16;
+/// Divided by the cores: how long a door stays shut after a query, if others wait. A first turn costs next to
+/// nothing, so the whole line would otherwise pass while those who have started wait for one round trip.
+const DOOR_PAUSE: Duration = Duration::from_millis(5);
 /// Of a query's timeout. The rest is for its work.
 const PATIENCE_SHARE: f64 = 0.75;
 /// Of a query's patience. A line that has stood for less may only have met a burst or a pause.
@@ -194,11 +198,15 @@ impl Ticket<'_> {
             let waiting = waits.begin(Wait::Admission);
             let place = admission.places.acquire_in(tenant, lane, person).await;
             let doors = &admission.doors[usize::from(class != Class::Background)];
-            let _door = doors.acquire_in(tenant, lane, person).await;
+            let door = doors.acquire_in(tenant, lane, person).await;
             drop(waiting);
             let account = (admission.scheduler).open_account_with(class, waits.clone());
             account.run(async { Ok(()) }).await?;
             in_line.has_started = true;
+            if admission.lines.lock()[&self.line()].waiting.len() > 1 {
+                let pause = sleep(DOOR_PAUSE / admission.scheduler.cores as u32);
+                tokio::spawn(pause.map(|()| drop(door)));
+            }
             Ok((place, account))
         };
         let outcome = timeout_at(self.start_by, start).await;

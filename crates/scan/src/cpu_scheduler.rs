@@ -76,7 +76,8 @@ impl Class {
 
 /// A node's queues for its cores.
 pub struct CpuScheduler {
-    cores: usize,
+    /// How many tasks it runs at once.
+    pub cores: usize,
     large: Duration,
     front: RunQueue,
     back: Option<RunQueue>,
