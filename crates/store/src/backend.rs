@@ -205,11 +205,11 @@ impl Backend {
     }
 }
 
-/// Looks past slashes, which secret keys have.
+/// Looks past slashes, which secret keys have, and past an `@` in the user's name.
 fn holds_password(url: &str) -> bool {
     let before_host = url
         .split_once("://")
-        .and_then(|(_, rest)| rest.split_once('@'));
+        .and_then(|(_, rest)| rest.rsplit_once('@'));
     before_host.is_some_and(|(user, _)| user.contains(':'))
 }
 

@@ -105,6 +105,11 @@ async fn unusable_settings_are_named_but_not_quoted() {
         &["--tls-cert", "no certificate"],
     )
     .await;
+    check(
+        node("all").env("AWS_ENDPOINT_URL", "http://me:hunter2@127.0.0.1:1"),
+        &["AWS_SECRET_ACCESS_KEY"],
+    )
+    .await;
     for variable in [
         "AWS_ENDPOINT_URL",
         "AWS_ENDPOINT_URL_S3",
@@ -116,7 +121,7 @@ async fn unusable_settings_are_named_but_not_quoted() {
         "AZURITE_BLOB_STORAGE_URL",
     ] {
         check(
-            node("all").env(variable, "http://me:hunter2@127.0.0.1:1"),
+            node("all").env(variable, "http://me@corp:hunter2@127.0.0.1:1"),
             &[variable, "AWS_SECRET_ACCESS_KEY"],
         )
         .await;
