@@ -255,38 +255,52 @@ async fn the_rows_of_one_service_are_verified_in_a_batch_with_a_wide_retry() {
     assert!(refusal.contains(&file.to_string()), "{refusal}");
 }
 
-/// 300 services each retry a request of 0.7 MB, on a link of 8 MB a second. Each try goes to a node that has seen none
-/// of the earlier ones, as behind a balancer with many.
-#[tokio::test(start_paused = true)]
-async fn a_flood_of_narrow_retries_finishes_every_check_that_it_begins() {
+/// So many services each retry a request of 0.7 MB, on a link of 8 MB a second. Each try goes to a node that has seen none
+/// of the earlier ones, as behind a balancer with many. Returns the share of the stored bytes that was read, or `None`
+/// if no try of some round got through.
+async fn flood_of_narrow_retries(services: Nanos, read_delay: Duration) -> Option<f64> {
     let bench = Bench::new(Default::default()).await;
     let request = |seed| Request {
         seed,
         services: seed..seed + 1,
         body_bytes: 700_000,
     };
-    let mut left = Vec::from_iter((0..300).map(request));
+    let mut left = Vec::from_iter((0..services).map(request));
     for request in &left {
         bench.send(request).await.unwrap();
     }
     let stored_bytes = (bench.cluster.catalog.snapshot(None).await.unwrap())
         .totals(&Tenant::default())
         .bytes;
-    let slow = Fault::DelayRead(Duration::from_secs(1));
+    let slow = Fault::DelayRead(read_delay);
     bench.cluster.bucket.fail_under(Some(("data/", slow)));
     let flood = async {
         while !left.is_empty() {
             let node = Bench::ingester(&bench.cluster, Duration::from_millis(100));
             let replies = join_all(left.iter().map(|it| bench.send_to(&node, it))).await;
-            assert!(replies.iter().any(Result::is_ok), "no try gets through");
+            if !replies.iter().any(Result::is_ok) {
+                break;
+            }
             let mut replies = replies.into_iter();
             left.retain(|_| replies.next().unwrap().is_err());
         }
     };
     let (_, read_bytes) = bench.reads_of("data", flood).await;
-    assert!(
-        (stored_bytes * 9 / 10..stored_bytes * 11 / 10).contains(&read_bytes),
-        "{read_bytes} of {stored_bytes}"
+    left.is_empty()
+        .then(|| read_bytes as f64 / stored_bytes as f64)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_narrow_retries_finishes_every_check_that_it_begins() {
+    let read = flood_of_narrow_retries(300, Duration::from_secs(1)).await;
+    assert!(read.is_some_and(|it| (0.9..1.1).contains(&it)), "{read:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn known_issue_no_first_try_of_a_retry_gets_through_while_reads_take_2_s() {
+    assert_eq!(
+        flood_of_narrow_retries(100, Duration::from_secs(2)).await,
+        None
     );
 }
 

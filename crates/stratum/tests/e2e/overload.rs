@@ -99,14 +99,29 @@ async fn bodies_that_have_only_begun_hold_little_memory() {
     );
 }
 
-/// As on a full link, each body keeps growing and none ends. Their senders state a timeout, so none need give up first.
 #[tokio::test]
 async fn a_node_on_which_many_bodies_crawl_refuses_another_before_it_is_sent() {
+    check_crawling_bodies("Grpc-Timeout: 30S\r\n", usize::MAX, 300).await;
+}
+
+#[tokio::test]
+async fn so_does_one_whose_senders_state_no_timeout_once_they_give_up() {
+    check_crawling_bodies("", 200, 500).await;
+}
+
+/// As on a full link, each body keeps growing and none ends. Beyond `open_max` senders, the oldest gives up.
+async fn check_crawling_bodies(header: &str, open_max: usize, begun_max: usize) {
     let bed = Bed::start([node("ingest,catalog,query").flag("memory", "4GiB")]).await;
-    let head = "POST /v1/logs HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nGrpc-Timeout: 30S\r\nContent-Length: 60000000\r\n\r\n";
-    let (mut senders, mut reply) = (Vec::new(), [0; 1000]);
+    let head = format!(
+        "POST /v1/logs HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n{header}Content-Length: 60000000\r\n\r\n"
+    );
+    let (mut senders, mut reply, mut begun) = (Vec::new(), [0; 1000], 0);
     let refused = loop {
-        assert!(senders.len() < 300, "every body is let in");
+        assert!(begun < begun_max, "every body is let in");
+        begun += 1;
+        if senders.len() >= open_max {
+            senders.remove(0);
+        }
         let mut sender = TcpStream::connect(bed.cluster.nodes[0].http())
             .await
             .unwrap();
