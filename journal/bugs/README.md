@@ -8,17 +8,83 @@ Of those found at c796b1d, RC is about copies and recovery, WR the write path, F
 The last table names one test for each, and its file has the rest. A test named `known_issue_…` shows a known issue. It is expected to fail, and fails the build if it passes.
 [cost-of-fixes.md](../cost-of-fixes.md) has the measured costs, and [outside-checks.md](../outside-checks.md) the runs against the promises.
 
-## Since 27bda85b
+## Since 2d182926
 
-Found on release 0.3, or while its bugs were fixed. VA are of kinds that people report of other stores, VB came from trying Stratum as a new user, VC from the web UI, and VD from a run under faults. Most link to the decision that ended them.
+Those that begin with W were found on release 0.4 by independent testing, and KA and HD by reading it. Those with X were found while they were fixed. [The account of that work](../testing-since-0.4.md) has the counts.
 
 | | bug | state |
 |---|---|---|
+| [HD1](fixed/HD1-each-poll-of-the-status-plans-the-day.md) | Each poll of the status plans the whole day | fixed |
+| [HD4, HD5, HD6](HD4-what-grows-with-a-month-at-the-design-load.md) | Summaries, entries and sweeps outgrow a month at the design load | open |
+| [HD7](fixed/HD7-unknown-objects-hold-up-every-purge.md) | 100,000 unknown objects hold up every purge | fixed |
+| [HD9](fixed/HD9-a-marked-merge-stops-live-merges.md) | A merge that has failed before stops live merges | fixed |
+| [J102](J102-alike-generations-within-2-s.md) | Generations that begin alike are doubled if they are rotated within seconds | open |
+| [KA3](fixed/KA3-a-purge-erases-alerts-of-other-services.md) | A purge erases alerts that do not name its service | fixed |
+| [KA4](KA4-a-value-in-the-next-request.md) | A key's value in the next request is stored | open in part |
+| [KA5](fixed/KA5-cards-take-datadogs-ids.md) | Masking of cards takes one in 30 of Datadog's ids | fixed |
+| [KA7](fixed/KA7-a-masked-log-lacks-its-mark.md) | A masked log lacks `stratum.masked` | fixed |
+| [KA8](fixed/KA8-some-answers-do-not-name-a-mute.md) | Flight and `index/stats` do not name a mute | fixed |
+| [KA17](fixed/KA17-a-race-in-a-polls-last-listing.md) | A race in a poll's last listing doubles a generation | fixed |
+| [KA19](fixed/KA19-a-sound-file-is-reported-as-missing.md) | A sound file is reported as missing if its disk is mounted again within a read | fixed |
+| [N](N-a-new-mute-doubles-a-coarse-retry.md) | A mute or a rule that begins between two tries doubles the logs that it spares | open |
+| [N](N-fields-of-lines-split-series.md) | The fields of a line split its series in LogQL | partly fixed |
 | [N](N-rare-seeds-fail-once-ids-are-lost.md) | Rare seeds of the simulation of lost ids fail | open |
-| [XA6](XA6-a-woken-leader-reports-sound-ids-as-lost.md) | A leader that wakes from a pause reports ids as lost | open |
-| [WG4](fixed/WG4-a-repeated-line-freezes-a-node.md) | The retry of one repeated line freezes a node | fixed |
-| [WL3](fixed/WL3-a-full-link-finishes-no-request.md) | After a surge, all bodies share the link and none ends in time | fixed |
-| [WL4](fixed/WL4-a-retry-reads-the-ids-of-its-second.md) | A retry reads every page of the ids of its second | fixed |
+| [N](N-what-a-rule-for-silence-cannot-tell.md) | What a rule for silence cannot tell | open |
+| [N](fixed/N-a-long-preview-skips-its-first-windows.md) | A long preview dates an alert from its first sample | fixed |
+| [N](fixed/N-a-wait-survives-an-edit.md) | A wait for `for` carries over to a condition that has not held | fixed |
+| [WA1](fixed/WA1-approx-median-has-several-answers.md) | `approx_median` gives one snapshot several answers | fixed |
+| [WB1](fixed/WB1-a-replaced-node-leaves-its-failures-firing.md) | A node that loses the bucket and is replaced leaves `StratumRuleFailed` firing | fixed |
+| [WB2](fixed/WB2-a-mute-that-is-over-rejects-again.md) | A mute that is over rejects logs again when the bucket's clock goes back | fixed |
+| [WB3](fixed/WB3-a-lifted-mute-rejects-until-the-next-heartbeat.md) | Answers do not name a lifted mute that other nodes still applied | fixed |
+| [WB4](fixed/WB4-a-bare-client-gets-a-204.md) | A bare client of Loki's route gets a 204 for logs that are not stored | fixed |
+| [WC1](fixed/WC1-masking-destroys-fields-that-share-a-word.md) | Masking destroys fields that share a word with a secret | fixed |
+| [WC2](fixed/WC2-a-key-leaves-nested-xml.md) | A key leaves the XML elements under it | fixed |
+| [WC3](fixed/WC3-a-pattern-never-sees-a-json-line.md) | A pattern never sees a line of JSON | fixed |
+| [WC4](fixed/WC4-a-field-keeps-a-secret-whose-word-recurs.md) | A parsed field keeps a secret whose word recurs in its line | fixed |
+| [WC5](fixed/WC5-a-value-is-stored-from-its-first-quote.md) | A key's value is stored from its first double quote on | fixed |
+| [WC6](fixed/WC6-a-key-misses-names-with-brackets.md) | A key misses a field whose name has brackets | fixed |
+| [WC7](fixed/WC7-a-purge-of-cards-removes-spans-for-a-link.md) | A purge of cards removes spans for the id of a link | fixed |
+| [WC8](fixed/WC8-a-blank-line-ends-a-value.md) | A blank line or another pod ends a value that comes line by line | fixed |
+| [WC9](fixed/WC9-two-mask-commands-lose-a-key.md) | Two `stratum mask` commands at once lose a confirmed key | fixed |
+| [WC10](fixed/WC10-a-mute-moves-alerts-unsaid.md) | A mute makes rules page and resolve without a word of it | fixed |
+| [WC11](fixed/WC11-a-lifted-mute-hides-what-it-rejected.md) | A lifted mute hides that it rejected logs of later times | fixed |
+| [WC12](fixed/WC12-a-type-masks-the-rest-of-its-log.md) | A type such as `List<Card>` masks the rest of its log | fixed |
+| [WC13](fixed/WC13-an-empty-value-masks-the-logs-after-it.md) | An empty value at a line's end masks the logs after it | fixed |
+| [WC14](fixed/WC14-masking-leaves-invalid-json.md) | Masking leaves JSON that cannot be parsed | fixed |
+| [WC15](fixed/WC15-a-key-beyond-ascii-matches-one-case.md) | A key beyond ASCII matches only in its listed case | fixed |
+| [WC16](fixed/WC16-a-joining-node-leaves-unmasked-syslog.md) | A node that is stopped while it joins leaves unmasked syslog | fixed |
+| [WC17](fixed/WC17-the-pushed-line-keeps-a-masked-value.md) | Loki's pushed line keeps a value that its body has lost | fixed |
+| [WC18](fixed/WC18-a-purge-of-cards-sweeps-nothing.md) | A purge of all cards leaves them in alerts | fixed |
+| [WC19](fixed/WC19-a-key-misses-the-message.md) | A key misses the member that becomes the message | fixed |
+| [WC20](fixed/WC20-left-syslog-loses-its-time.md) | Syslog that a stopping node masks loses its time and service | fixed |
+| [WC21](fixed/WC21-a-salvage-forgets-that-a-tenant-masked.md) | A salvage forgets that a tenant once masked, and undoes its purges | fixed |
+| [WD1](fixed/WD1-a-purged-log-returns-if-it-is-parsed-otherwise.md) | A purged log of release 0.3 returns if a later release parses it otherwise | fixed |
+| [WD2](fixed/WD2-the-upgrade-lets-a-purged-loki-entry-return.md) | `stratum upgrade` lets a purged Loki entry return under its key | fixed |
+| [WD3](fixed/WD3-a-resend-after-a-recovery-doubles-older-pushes.md) | A resend after a recovery doubles every Loki push of release 0.3 | fixed |
+| [WD4](fixed/WD4-pages-across-releases-repeat-spans.md) | Pages that go between release 0.3 and a later one repeat and skip spans without an end | fixed, by a refusal |
+| [WD5](fixed/WD5-a-second-recovery-is-silent-about-the-secret.md) | A second recovery says nothing of the lost secret of masking | fixed, from feature level 4 on |
+| [WD6](fixed/WD6-a-recovery-revives-a-lifted-mute.md) | A recovery without `commits/` revives a lifted mute | fixed |
+| [WD7](fixed/WD7-a-backup-never-names-a-mute.md) | A node on a backup never names a mute | fixed |
+| [WD8](fixed/WD8-a-restore-admits-old-sessions-at-first.md) | A restored store admits signed-out sessions for its first seconds | fixed |
+| [WD9](fixed/WD9-a-retry-across-the-upgrade-loses-lines.md) | A retry across `stratum upgrade` loses or doubles the lines beside rejected ones | fixed |
+| [WD10](fixed/WD10-stack-traces-are-doubled-at-the-next-start.md) | Stack traces that were retried across `stratum upgrade` are doubled at the next start | fixed |
+| [WD11](fixed/WD11-an-older-manifest-changes-the-secret-of-masking.md) | A manifest from before the upgrade changes the secret of masking unnoticed | fixed, from feature level 4 on |
+| [WD12](fixed/WD12-a-comparison-loses-its-cursor-across-releases.md) | A search with `a != b` loses its cursor between release 0.3 and a later one | fixed |
+| [WE1](fixed/WE1-dot-star-drops-line-breaks.md) | `=~".*"` drops values with a line break | fixed |
+| [WE2](fixed/WE2-lines-of-one-time-are-shuffled.md) | LogQL shuffles lines of one time | fixed |
+| [WE3](fixed/WE3-parsed-fields-split-series.md) | Each log that the node parsed is a series of its own | fixed |
+| [WE4](fixed/WE4-json-stops-at-an-escape.md) | `| json` loses the fields after an escape of nginx | fixed |
+| [WE5](fixed/WE5-a-comma-before-or.md) | A comma before `or` groups otherwise than in Loki | fixed |
+| [WE6](fixed/WE6-logfmt-misses-a-dotted-key.md) | `logfmt` with names misses a key with a dot | fixed |
+| [WE7](fixed/WE7-a-dropped-error-splits-a-series.md) | A dropped error still splits a series | fixed |
+| [WE8](fixed/WE8-a-sort-is-undone.md) | A `sort` is undone by what surrounds it | fixed |
+| [WE9](fixed/WE9-a-uid-splits-series.md) | Each line of a loaded file is a series of its own | fixed |
+| [WE10](fixed/WE10-the-key-line-destroys-pushed-lines.md) | The key `line` destroys every pushed JSON line | fixed |
+| [WE11](fixed/WE11-a-class-takes-seconds-to-read.md) | A character class takes seconds to read, and keeps others out | fixed |
+| [WE12](fixed/WE12-json-finds-nothing-in-a-loaded-file.md) | `| json` finds nothing in a loaded file of JSON | fixed as far as it can be: the reply warns |
+| [WE13](fixed/WE13-an-empty-label-finds-no-partner.md) | An empty label finds no partner in a ratio | fixed |
+| [WE14](fixed/WE14-logql-fails-where-loki-answers.md) | LogQL fails where Loki answers | fixed |
+| [WE15](WE15-a-long-query-by-get.md) | A query of half the stated size gets an empty 431 | a stated limit |
 | [WF1](fixed/WF1-a-trace-joins-another-services-log.md) | One service's stack trace is stored in another's log | fixed |
 | [WF2](fixed/WF2-a-followed-crash-has-no-level.md) | A followed crash has no level after a warning | fixed |
 | [WF3](fixed/WF3-a-crash-joins-an-info-line-with-the-word-error.md) | A crash joins an INFO line that has the word `error` | fixed |
@@ -34,56 +100,95 @@ Found on release 0.3, or while its bugs were fixed. VA are of kinds that people 
 | [WF13](fixed/WF13-a-trace-misses-logs-of-common-loggers.md) | A trace misses the logs of zap's console, winston and .NET | fixed |
 | [WF14](fixed/WF14-a-killed-follower-loses-a-deleted-pods-crash.md) | A killed follower loses the last lines of a deleted file | fixed |
 | [WF15](fixed/WF15-journalds-priority-is-lost.md) | journald's priority is lost once a shipper renames the message | fixed |
-| [WB4](fixed/WB4-a-bare-client-gets-a-204.md) | A bare client of Loki's route gets a 204 for logs that are not stored | fixed |
-| [XB1](fixed/XB1-pythons-syslog-tracebacks-are-cut.md) | Python's tracebacks over syslog are cut into lines | fixed |
-| [XB5](fixed/XB5-a-long-json-line-loses-its-service.md) | A long line of JSON is stored under another service | fixed |
-| [XB6](fixed/XB6-a-stop-stores-half-a-syslog-line.md) | A node's stop stores half a syslog line as a whole one | fixed |
-| [XB7](fixed/XB7-pm-and-some-offsets-are-ignored.md) | `p.m.` and two spellings of an offset are ignored | fixed |
-| [XB10](fixed/XB10-rsyslog-drops-lines-while-its-key-is-refused.md) | rsyslog drops its lines while its key is refused | fixed |
-| [XB12](fixed/XB12-a-lines-text-chooses-a-documents-service.md) | The text of a container's line chooses a bulk document's service | fixed |
-| [XB13](fixed/XB13-a-log-gets-the-span-of-another-trace.md) | A log gets the span of another trace | fixed |
-| [XB14](fixed/XB14-fluent-bit-resends-a-stored-batch.md) | Fluent Bit is told to resend a batch that was stored | fixed |
-| [KA17](fixed/KA17-a-race-in-a-polls-last-listing.md) | A race in a poll's last listing doubles a generation | fixed |
-| [J102](J102-alike-generations-within-2-s.md) | Generations that begin alike are doubled if they are rotated within seconds | open |
-| [WD1](fixed/WD1-a-purged-log-returns-if-it-is-parsed-otherwise.md) | A purged log of release 0.3 returns if a later release parses it otherwise | fixed |
-| [WD2](fixed/WD2-the-upgrade-lets-a-purged-loki-entry-return.md) | `stratum upgrade` lets a purged Loki entry return under its key | fixed |
-| [WD3](fixed/WD3-a-resend-after-a-recovery-doubles-older-pushes.md) | A resend after a recovery doubles every Loki push of release 0.3 | fixed |
-| [WD4](fixed/WD4-pages-across-releases-repeat-spans.md) | Pages that go between release 0.3 and a later one repeat and skip spans without an end | fixed, by a refusal |
-| [WD5](fixed/WD5-a-second-recovery-is-silent-about-the-secret.md) | A second recovery says nothing of the lost secret of masking | fixed, from feature level 4 on |
-| [WD9](fixed/WD9-a-retry-across-the-upgrade-loses-lines.md) | A retry across `stratum upgrade` loses or doubles the lines beside rejected ones | fixed |
-| [WD10](fixed/WD10-stack-traces-are-doubled-at-the-next-start.md) | Stack traces that were retried across `stratum upgrade` are doubled at the next start | fixed |
-| [WD11](fixed/WD11-an-older-manifest-changes-the-secret-of-masking.md) | A manifest from before the upgrade changes the secret of masking unnoticed | fixed, from feature level 4 on |
-| [WD12](fixed/WD12-a-comparison-loses-its-cursor-across-releases.md) | A search with `a != b` loses its cursor between release 0.3 and a later one | fixed |
 | [WG1](fixed/WG1-documents-with-their-own-uid-are-doubled.md) | Logs with a `log.record.uid` of their own are doubled once ids are lost | fixed, for rows that are stored from now on |
 | [WG2](fixed/WG2-a-retry-from-a-clock-that-is-ahead-is-doubled.md) | A forwarder's retry from a clock that is ahead is doubled, and different events become one | fixed, from feature level 4 on |
 | [WG3](fixed/WG3-a-large-log-is-doubled-if-its-retry-has-another-attribute.md) | A large log with a uid is doubled if its retry has one more attribute | fixed, from feature level 4 on |
+| [WG4](fixed/WG4-a-repeated-line-freezes-a-node.md) | The retry of one repeated line freezes a node | fixed |
 | [WG5](fixed/WG5-a-retry-under-a-mute-doubles-the-spared-logs.md) | A re-batched retry under a mute doubles the logs that it spared | fixed |
+| [WG6](fixed/WG6-a-password-in-another-endpoint-variable.md) | A password in an endpoint's other variables reaches senders | fixed |
 | [WG7](fixed/WG7-restoring-ids-reports-merged-files-as-lost.md) | Restoring lost ids reports merged files as lost | fixed |
 | [WG8](WG8-a-third-batching-doubles-a-log-once-ids-are-lost.md) | A third batching doubles a log without a time once ids are lost | partly fixed, from feature level 4 on |
-| [WC21](fixed/WC21-a-salvage-forgets-that-a-tenant-masked.md) | A salvage forgets that a tenant once masked, and undoes its purges | fixed |
-| [KA19](fixed/KA19-a-sound-file-is-reported-as-missing.md) | A sound file is reported as missing if its disk is mounted again within a read | fixed |
-| [XC6](fixed/XC6-a-backup-forgets-the-last-change.md) | A backup forgets a last change of a setting that a leader would complete | fixed, but for the start of a purge |
-| [N](N-a-new-mute-doubles-a-coarse-retry.md) | A mute or a rule that begins between two tries doubles the logs that it spares | open |
-| [KN133](fixed/KN133-registrars-read-more-each-minute.md) | At the full rate the registrars read more each minute | fixed |
-| [KN132](fixed/KN132-wide-retries-are-never-acknowledged.md) | Hundreds of wide retries are never acknowledged | fixed |
-| [XA4](XA4-late-logs-leave-a-busy-store-without-timelines.md) | A few late logs leave a busy store without timelines | open |
-| [HD4, HD5, HD6](HD4-what-grows-with-a-month-at-the-design-load.md) | Summaries, entries and sweeps outgrow a month at the design load | open |
-| [HD1](fixed/HD1-each-poll-of-the-status-plans-the-day.md) | Each poll of the status plans the whole day | fixed |
-| [HD7](fixed/HD7-unknown-objects-hold-up-every-purge.md) | 100,000 unknown objects hold up every purge | fixed |
-| [WL7, KA10](fixed/WL7-restarts-set-sound-indexes-aside.md) | Restarts set sound indexes aside for a week | fixed |
-| [HD9](fixed/HD9-a-marked-merge-stops-live-merges.md) | A merge that has failed before stops live merges | fixed |
-| [WL12](fixed/WL12-the-benchmark-calls-right-answers-wrong.md) | The main benchmark calls right answers wrong under overload | fixed |
-| [KN131](fixed/KN131-a-dense-hour-is-cut-into-tiny-files.md) | The end of a dense hour makes tens of thousands of tiny files | fixed |
-| [KN130](fixed/KN130-a-node-aborts-as-it-exits.md) | A node can abort as it exits | fixed |
 | [WH1](fixed/WH1-two-kinds-of-slow-query-shut-out-every-tenant.md) | Two kinds of slow query shut out every tenant | fixed |
-| [XA2](fixed/XA2-one-persons-waiting-query-gets-colleagues-refused.md) | One person's waiting query gets colleagues refused | fixed |
-| [WH11](fixed/WH11-hints-stop-every-query.md) | Two requests for hints stop every query | fixed |
-| [XA1](fixed/XA1-unread-flight-answers-fill-the-memory.md) | Unread answers of Flight SQL fill the memory | fixed |
+| [WH2](fixed/WH2-a-long-name-holds-up-writes.md) | A long field name holds up a masking tenant's writes | fixed |
+| [WH3](fixed/WH3-one-tenants-masking-blocks-anothers-mutes.md) | Other tenants' masking blocks a tenant's mutes | fixed |
+| [WH4](fixed/WH4-busier-tenants-empty-the-heaviest-senders.md) | Busier tenants empty a tenant's list of heaviest senders | fixed |
+| [WH5](fixed/WH5-the-trail-does-not-name-the-muted-service.md) | The audit trail does not say which service was muted | fixed |
+| [WH6](fixed/WH6-patterns-take-a-node-past-its-memory.md) | Many tenants' patterns take a node past its memory | fixed |
+| [WH7](fixed/WH7-slow-matches-time-out-another-tenants.md) | One tenant's slow matches time out another's | fixed |
+| [WH8](fixed/WH8-unread-replies-of-mcp-fill-the-memory.md) | Unread replies of MCP fill the memory | fixed |
 | [WH9](fixed/WH9-a-count-from-the-last-seconds-of-time-panics.md) | A count from the last seconds of time panics | fixed |
 | [WH10](fixed/WH10-a-quick-count-waits-for-a-wider-one.md) | A quick count waits for a wider one | fixed |
-| [WH8](fixed/WH8-unread-replies-of-mcp-fill-the-memory.md) | Unread replies of MCP fill the memory | fixed |
-| [WH7](fixed/WH7-slow-matches-time-out-another-tenants.md) | One tenant's slow matches time out another's | fixed |
-| [WH4](fixed/WH4-busier-tenants-empty-the-heaviest-senders.md) | Busier tenants empty a tenant's list of heaviest senders | fixed |
+| [WH11](fixed/WH11-hints-stop-every-query.md) | Two requests for hints stop every query | fixed |
+| [WI1](fixed/WI1-a-late-incident-resolves-at-once.md) | An incident whose records steadily come late is resolved at once | fixed |
+| [WI2](fixed/WI2-a-shared-search-skips-a-services-durations.md) | A rule for another service silences a rule on the `duration` of logs | fixed |
+| [WI3](fixed/WI3-regrouping-forgets-a-dead-service.md) | An edit of `by` resolves a dead service's alert for good | fixed |
+| [WI4](fixed/WI4-a-wait-counts-windows-that-became-healthy.md) | A rule pages after a wait whose windows late records have made healthy | fixed |
+| [WI5](fixed/WI5-a-rule-skips-values-unsaid.md) | A rule skips a service's values and does not say so | fixed |
+| [WI6](fixed/WI6-a-limit-hides-silent-groups.md) | A `limit` hides silent groups | fixed |
+| [WI7](fixed/WI7-a-chat-lacks-the-notice-and-description.md) | A chat hears "resolved" of a group that is still dead, and no description | fixed |
+| [WI8](fixed/WI8-an-outage-pages-healthy-services.md) | An outage of the bucket pages every healthy service as silent | fixed |
+| [WI9](fixed/WI9-an-excluded-service-fires-on.md) | A rule goes on firing for a service that its query excludes | fixed |
+| [WI10](fixed/WI10-a-late-alert-is-dated-from-its-delivery.md) | A late alert that still fires is dated from its delivery | fixed |
+| [WI11](fixed/WI11-a-shorter-period-skips-windows.md) | An edit that shortens `every` skips windows | fixed |
+| [WI12](fixed/WI12-a-low-sum-resolves-at-nothing.md) | A rule for a low sum is resolved when the sum falls to nothing | fixed |
+| [WI13](fixed/WI13-gaps-between-windows-go-unwarned.md) | A `window` shorter than `every` is saved without a word | fixed |
+| [WI14](fixed/WI14-total-silence-ends-with-the-wrong-notice.md) | An alert for total silence ends by saying that nothing has come back | fixed |
+| [WI15](fixed/WI15-asked-for-prints-a-general-404.md) | `stratum audit --asked-for` answers with advice on OTLP | fixed |
+| [WL3](fixed/WL3-a-full-link-finishes-no-request.md) | After a surge, all bodies share the link and none ends in time | fixed |
+| [WL4](fixed/WL4-a-retry-reads-the-ids-of-its-second.md) | A retry reads every page of the ids of its second | fixed |
+| [WL7, KA10](fixed/WL7-restarts-set-sound-indexes-aside.md) | Restarts set sound indexes aside for a week | fixed |
+| [WL12](fixed/WL12-the-benchmark-calls-right-answers-wrong.md) | The main benchmark calls right answers wrong under overload | fixed |
+| [WU1](fixed/WU1-a-click-drops-the-stale-warning.md) | A click or a link passes a stale answer on as complete | fixed |
+| [WU2](fixed/WU2-a-stale-export-is-not-named-so.md) | The export of a stale page is not named so | fixed |
+| [WU3](fixed/WU3-a-save-undoes-a-colleagues-choices.md) | A save undoes a colleague's range, refresh and variables | fixed |
+| [WU4](fixed/WU4-a-double-click-lifts-two-mutes.md) | A double click lifts two mutes | fixed |
+| [WU5](fixed/WU5-a-mute-of-a-mistyped-name-looks-as-if-it-works.md) | A mute of a mistyped name looks as if it works | fixed |
+| [WU6](fixed/WU6-a-rule-says-ok-under-a-mute.md) | The list of rules says `ok` once a mute has ended an alert | fixed |
+| [WU7](fixed/WU7-a-mute-in-force-reads-like-one-that-ended.md) | A mute in force reads like one that has ended | fixed |
+| [WU8](fixed/WU8-a-rule-that-can-never-apply.md) | A retention rule that can never apply is previewed without a warning | fixed |
+| [WU9](fixed/WU9-levels-compare-as-text-in-sql.md) | SQL compares levels as text without a hint | fixed |
+| [WU10](fixed/WU10-a-tail-of-a-paused-node-looks-quiet.md) | The tail of a paused node looks like a quiet service | fixed |
+| [WU11](fixed/WU11-open-in-sql-lists-100-rows.md) | "Open in SQL" lists 100 of 300 rows | fixed |
+| [WU12](WU12-smaller-faults-of-the-web-ui.md) | Smaller faults of the web UI | partly fixed |
+| [XA1](fixed/XA1-unread-flight-answers-fill-the-memory.md) | Unread answers of Flight SQL fill the memory | fixed |
+| [XA2](fixed/XA2-one-persons-waiting-query-gets-colleagues-refused.md) | One person's waiting query gets colleagues refused | fixed |
+| [XA3](fixed/XA3-a-nested-under-finds-nothing.md) | An `under:` within another relation finds nothing among many spans | fixed |
+| [XA4](XA4-late-logs-leave-a-busy-store-without-timelines.md) | A few late logs leave a busy store without timelines | open |
+| [XA6](XA6-a-woken-leader-reports-sound-ids-as-lost.md) | A leader that wakes from a pause reports ids as lost | open |
+| [XB1](fixed/XB1-pythons-syslog-tracebacks-are-cut.md) | Python's tracebacks over syslog are cut into lines | fixed |
+| [XB2](XB2-sdks-drop-the-end-of-a-burst.md) | SDKs drop the end of a burst when their program ends (with XB4) | open |
+| [XB3](XB3-nodes-grpc-exporter-never-retries.md) | Node's gRPC exporter never retries | open |
+| [XB5](fixed/XB5-a-long-json-line-loses-its-service.md) | A long line of JSON is stored under another service | fixed |
+| [XB6](fixed/XB6-a-stop-stores-half-a-syslog-line.md) | A node's stop stores half a syslog line as a whole one | fixed |
+| [XB7](fixed/XB7-pm-and-some-offsets-are-ignored.md) | `p.m.` and two spellings of an offset are ignored | fixed |
+| [XB8](fixed/XB8-the-collector-is-quadratic-in-a-batch.md) | The supplied Collector takes time in the square of a batch's logs | fixed |
+| [XB10](fixed/XB10-rsyslog-drops-lines-while-its-key-is-refused.md) | rsyslog drops its lines while its key is refused | fixed |
+| [XB11](XB11-a-deep-value-costs-the-collectors-batch.md) | One deep value in protobuf costs the Collector's whole batch | open |
+| [XB12](fixed/XB12-a-lines-text-chooses-a-documents-service.md) | The text of a container's line chooses a bulk document's service | fixed |
+| [XB13](fixed/XB13-a-log-gets-the-span-of-another-trace.md) | A log gets the span of another trace | fixed |
+| [XB14](fixed/XB14-fluent-bit-resends-a-stored-batch.md) | Fluent Bit is told to resend a batch that was stored | fixed |
+| [XC1](fixed/XC1-a-purge-of-an-id-misses-expired-rows.md) | A purge of an id misses expired rows whose index is gone | fixed |
+| [XC2](fixed/XC2-a-summary-keeps-the-words-of-expired-rows.md) | A purge leaves its value in the summary of expired rows | fixed |
+| [XC3](fixed/XC3-after-downtime-a-rule-swallows-records.md) | After five minutes of downtime, a rule swallows acknowledged records | fixed |
+| [XC4](fixed/XC4-after-downtime-a-rule-loses-syslog.md) | After five minutes of downtime, a rule loses the syslog of a device with a wrong clock | fixed |
+| [XC5](XC5-a-purge-against-0.3-ends-with-a-405.md) | `stratum purge` against a node of 0.3 purges, and then fails with a 405 | open |
+| [XC6](fixed/XC6-a-backup-forgets-the-last-change.md) | A backup forgets a last change of a setting that a leader would complete | fixed, but for the start of a purge |
+| [XC7](fixed/XC7-a-repeated-purge-says-erased-too-early.md) | A repeated `stratum purge --wait erased` says "erased" too early | fixed |
+| [XC8](fixed/XC8-the-retention-command-undoes-a-change.md) | `stratum retention` undoes a change that was made while it asked | fixed |
+| [XC9](fixed/XC9-after-a-wrong-clock-a-rule-drops-new-records.md) | After a wrong clock is corrected, a rule drops every new record | fixed |
+| [XC10](fixed/XC10-the-preview-counts-too-few.md) | The preview counts fewer records than a shorter retention hides | fixed |
+| [XC11](XC11-a-file-keeps-the-attribute-names-of-expired-rows.md) | A file keeps the attribute names of its expired rows | open |
+
+## Since 27bda85b
+
+Found on release 0.3, or while its bugs were fixed. VA are of kinds that people report of other stores, VB came from trying Stratum as a new user, VC from the web UI, and VD from a run under faults. Most link to the decision that ended them.
+
+| | bug | state |
+|---|---|---|
+| [KN133](fixed/KN133-registrars-read-more-each-minute.md) | At the full rate the registrars read more each minute | fixed |
+| [KN132](fixed/KN132-wide-retries-are-never-acknowledged.md) | Hundreds of wide retries are never acknowledged | fixed |
+| [KN131](fixed/KN131-a-dense-hour-is-cut-into-tiny-files.md) | The end of a dense hour makes tens of thousands of tiny files | fixed |
+| [KN130](fixed/KN130-a-node-aborts-as-it-exits.md) | A node can abort as it exits | fixed |
 | [KN129](fixed/N-masking-misses-some-notations.md) | Masking missed three notations | fixed |
 | [N](fixed/N-a-flush-of-many-words-passes-the-memory.md) | A flush of many distinct words takes an ingester past its memory | fixed; caused by a speed-up |
 | [KN103](fixed/KN103-a-frozen-restore-harms-the-store.md) | A frozen restore can leave the catalog unusable | fixed |
