@@ -85,6 +85,12 @@ Those that begin with W were found on release 0.4 by independent testing, and KA
 | [WE13](fixed/WE13-an-empty-label-finds-no-partner.md) | An empty label finds no partner in a ratio | fixed |
 | [WE14](fixed/WE14-logql-fails-where-loki-answers.md) | LogQL fails where Loki answers | fixed |
 | [WE15](WE15-a-long-query-by-get.md) | A query of half the stated size gets an empty 431 | a stated limit |
+| [N](N-a-third-try-doubles-a-log-once-the-first-receipt-is-lost.md) | A third try doubles a log once the receipt of the first is lost | open |
+| [N](fixed/N-a-log-is-left-out-for-a-row-of-its-own-batch.md) | Once ids are lost, a new log is left out for an equal row of its own batch | fixed |
+| [XA6](XA6-a-woken-leader-reports-sound-ids-as-lost.md) | A leader that wakes from a pause reports ids as lost | open |
+| [WG4](fixed/WG4-a-repeated-line-freezes-a-node.md) | The retry of one repeated line freezes a node | fixed |
+| [WL3](fixed/WL3-a-full-link-finishes-no-request.md) | After a surge, all bodies share the link and none ends in time | fixed |
+| [WL4](fixed/WL4-a-retry-reads-the-ids-of-its-second.md) | A retry reads every page of the ids of its second | fixed |
 | [WF1](fixed/WF1-a-trace-joins-another-services-log.md) | One service's stack trace is stored in another's log | fixed |
 | [WF2](fixed/WF2-a-followed-crash-has-no-level.md) | A followed crash has no level after a warning | fixed |
 | [WF3](fixed/WF3-a-crash-joins-an-info-line-with-the-word-error.md) | A crash joins an INFO line that has the word `error` | fixed |

@@ -202,6 +202,13 @@ fn retries_are_known_after_their_ids_are_lost() {
     check_few(late_retries::with_losses, &late_retries::EVENTS);
 }
 
+/// A change of timing can make the seed play another story. `stratum-dedup` has a test of the same history.
+#[test]
+fn known_issue_a_third_try_doubles_a_log_once_the_first_receipt_is_lost() {
+    let failure = simulate(229, late_retries::with_losses).failure;
+    assert!(failure.is_some_and(|it| it.ends_with("twice")));
+}
+
 #[test]
 fn a_recovery_knows_which_ids_have_expired() {
     check_few(late_retries::with_recoveries, &late_retries::EVENTS);

@@ -83,7 +83,9 @@ impl Pass<'_, '_> {
                 raise(run, Fate::of_match(request.is_certain(&paired)));
             }
         }
-        let is_gone = |&at: &usize| self.view.may_lack_pairs(&request.rows[at]);
+        // A row that this batch adds has all its ids, whatever its time.
+        let is_gone =
+            |&at: &usize| findings.of(at).copies > 0 && self.view.may_lack_pairs(&request.rows[at]);
         if equal.iter().any(is_gone) {
             self.without_ids(block.clone(), &equal, follows, &mut raise);
             let is_in_doubt = |at: &usize| is_gone(at) && evidence[at - block.start] != Fate::Retry;

@@ -702,3 +702,33 @@ fn known_issue_a_tie_from_a_try_that_stored_nothing_is_lost_with_the_ids() {
     store.check("A@1 x@0", "--");
     store.with_only_the_ids_in_rows().check("A@1 x@0", "-+");
 }
+
+#[test]
+fn a_new_log_that_equals_a_row_of_its_own_batch_is_stored_where_ids_are_lost() {
+    let sound = Store::with("z@5001");
+    for (requests, expected) in [
+        (&["a@1001 b@1002", "a@1001"][..], "++ +"),
+        (&["a@1001 b@1002 | a@1001"], "+++"),
+        (&["a@1001 b@1002", "a@1001 b@1002"], "++ --2"),
+        (&["a@1001 b@1002 c@1003", "b@1002 c@1003"], "+++ --2"),
+    ] {
+        for mut store in [sound.clone(), sound.without_ids()] {
+            // A batch without any retry is kept whole, and nothing in it is compared.
+            let batch = ["z@5001"].iter().chain(requests);
+            let marks = store.send_all(batch.map(|it| Request::parse(it)));
+            assert_eq!(marks[1..].join(" "), expected, "{requests:?}");
+        }
+    }
+}
+
+/// Only the request's receipt tells the third try to ask about the place of `b`, which is later than the loss.
+#[test]
+fn known_issue_a_log_that_a_second_try_stored_is_doubled_if_the_first_receipt_is_lost() {
+    let whole = "key:a@1000000 b@9000000";
+    let mut store = Store::with(&format!("{whole}!"));
+    let first_try = Cutoff::through(Some(store.version), Some(1_000_000));
+    assert_eq!(store.send(whole), "-+");
+    store.check(whole, "--");
+    (store.lasting[IdKind::Request], store.horizon.lost) = (IdSet::default(), first_try);
+    store.check(whole, "-+");
+}
