@@ -53,6 +53,20 @@ impl Search {
 }
 
 impl GroupField {
+    /// A field of the records as they are stored.
+    pub fn stored(name: &str) -> Self {
+        Self {
+            column: name.into(),
+            name: name.into(),
+            follows_parse: false,
+        }
+    }
+
+    /// Its name, unless a step may have parsed it. It then means the same in any other search.
+    pub fn stored_name(&self) -> Option<&str> {
+        (!self.follows_parse || self.is_service()).then_some(&self.name)
+    }
+
     pub fn is_service(&self) -> bool {
         self.name == "service"
     }

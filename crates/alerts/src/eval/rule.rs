@@ -1,5 +1,7 @@
 //! A saved rule, its windows, and the search that it may share with others.
 
+use std::collections::BTreeMap;
+
 use itertools::Itertools;
 use serde_json::json;
 use stratum_model::{DAY, Expiry, Level, Nanos, Selector, ServiceRange, Signal, Tenant};
@@ -166,6 +168,13 @@ impl Rule {
     pub fn excludes(&self, service: &str) -> bool {
         let mut levels = Level::ALL.iter().map(|it| Some(it.name())).chain([None]);
         !levels.any(|level| self.matches.matches(service, level))
+    }
+
+    /// By the name of its label, each field after `by` that no step has parsed.
+    pub fn stored_fields(&self) -> BTreeMap<String, String> {
+        let fields = self.group_fields.iter();
+        let stored = fields.filter_map(|it| Some((it.0.clone(), it.1.stored_name()?.into())));
+        stored.collect()
     }
 
     /// The name of the label that has a group's service, if it groups by that.

@@ -65,6 +65,9 @@ pub struct RuleState {
     pub condition: u64,
     /// The [`Rule::selection`] and the window by which its series were seen.
     pub seen_by: Option<(u64, Nanos)>,
+    /// The [`Rule::stored_fields`] of that revision.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub grouped_by: BTreeMap<String, String>,
     /// The `every` and the `delay` by which `evaluated` has moved.
     pub schedule: (Nanos, Nanos),
     /// Its [`Rule::hold`].

@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// Of one search by name. One that is refused as too long is halved.
-const GROUPS_MAX: usize = 64;
+pub const GROUPS_MAX: usize = 64;
 
 pub struct Answer {
     table: Table,

@@ -19,9 +19,9 @@ use std::{
 use itertools::Itertools;
 use stratum_model::{HOUR, Nanos};
 use stratum_saved::Labels;
-use stratum_search::GroupValue;
+use stratum_search::{GroupField, GroupValue};
 
-use super::searcher::Searcher;
+use super::{many_groups::GROUPS_MAX, searcher::Searcher};
 use crate::{
     eval::{
         evaluate::SERIES_MAX,
@@ -45,6 +45,8 @@ struct Review<'r> {
     rule: &'r Rule,
     /// That of the revision before.
     window: Nanos,
+    /// Its [`Rule::stored_fields`].
+    fields: BTreeMap<String, GroupField>,
     /// Rows from before this may be gone.
     expired_before: Option<Nanos>,
     /// For each group of which it can be told: whether the steps keep it without rows, or `None` if it is excluded.
@@ -61,13 +63,15 @@ pub async fn review(searcher: &Searcher, member: &Member) -> Result<(), SearchEr
     review_waits(searcher, member).await
 }
 
-/// Searches the windows of the waits, newest first.
+/// Searches the windows of the waits, newest first, as far back as one can put off a page.
 async fn review_waits(searcher: &Searcher, member: &Member) -> Result<(), SearchError> {
     let (rule, mut end) = (&*member.rule, Nanos::MAX);
     while let Some(Some(next)) = member.with(|state, _| {
         let before = rule.last_end(end.min(state.evaluated) - 1);
         let is_waited_for = |it: &Series| it.breached <= Some(before);
-        (!state.is_evaluated && state.pending().any(is_waited_for)).then_some(before)
+        let oldest = rule.last_end(state.evaluated) - rule.hold().min(rule.catch_up_max());
+        (!state.is_evaluated && before >= oldest && state.pending().any(is_waited_for))
+            .then_some(before)
     }) {
         end = next;
         let look = |member: &Member, reading: &Reading| {
@@ -91,13 +95,17 @@ async fn review_groups(searcher: &Searcher, member: &Member) -> Result<(), Searc
             .seen_by
             .filter(|it| it.0 != rule.selection && rule.minds_silence());
         state.seen_by = other.or(seen_by);
+        if other.is_none() {
+            state.grouped_by = rule.stored_fields();
+        }
         let without_alert = |it: &Series| Series {
             firing: None,
             ..it.clone()
         };
-        Some((other?.1, state.series.iter().map(without_alert).collect()))
+        let series = state.series.iter().map(without_alert);
+        Some((other?.1, state.grouped_by.clone(), series.collect()))
     });
-    let Some(Some((window, series))) = edited else {
+    let Some(Some((window, fields, series))) = edited else {
         return Ok(());
     };
     let node = &searcher.context.node;
@@ -106,6 +114,11 @@ async fn review_groups(searcher: &Searcher, member: &Member) -> Result<(), Searc
         searcher,
         rule,
         window,
+        fields: BTreeMap::from_iter(
+            fields
+                .into_iter()
+                .map(|it| (it.0, GroupField::stored(&it.1))),
+        ),
         expired_before: rule.cuts(&expired).max(),
         results: HashMap::new(),
         heirs: BTreeMap::new(),
@@ -113,7 +126,7 @@ async fn review_groups(searcher: &Searcher, member: &Member) -> Result<(), Searc
     };
     review.run(series).await?;
     member.with(|state, memory| {
-        state.seen_by = seen_by;
+        (state.seen_by, state.grouped_by) = (seen_by, rule.stored_fields());
         if !review.apply(state, memory) {
             let why = "it has too many groups since its edit, and may have forgotten silent ones";
             state.fail(rule, why, node.now().unwrap_or(state.evaluated));
@@ -131,7 +144,7 @@ impl Review<'_> {
         for batch in groups.chunk_by(|a, b| a.seen / RECALL == b.seen / RECALL) {
             let starts = batch.iter().map(|it| self.last_window(it).start);
             let from = starts.min().expect("no batch is empty") - RECALL;
-            if let Some(table) = self.search(from, batch[batch.len() - 1].seen).await? {
+            if let Some(table) = self.search(from..batch[batch.len() - 1].seen, None).await? {
                 regrouped.extend(self.look_up(batch, &Readings::new(&table, rule).of(rule)));
             }
         }
@@ -145,12 +158,48 @@ impl Review<'_> {
         let of_whole = of_whole.filter(|_| !rule.group_fields.is_empty());
         // An heir of several groups has been silent only since the last of them.
         for (times, batch) in of_whole.into_iter().chain(batches).collect_vec() {
-            match self.search(times.start, times.end).await? {
-                Some(table) => {
-                    self.find_heirs(batch, &Readings::new(&table, rule).of(rule), &times)
-                }
-                None => batch.iter().for_each(|it| self.fall_back(&it.labels)),
+            let (named, others): (Vec<_>, Vec<_>) =
+                batch.iter().partition(|it| self.needs_filter(it));
+            for part in named.chunks(GROUPS_MAX) {
+                self.seek_heirs(part, &times, Some(self.filter_for(part)))
+                    .await?;
             }
+            if !others.is_empty() {
+                self.seek_heirs(&others, &times, None).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether it is silent, and the new labels do not tell its last rows from those of other groups.
+    fn needs_filter(&self, series: &Series) -> bool {
+        let is_dropped = |name: &String| self.rule.group_fields.iter().all(|it| it.0 != *name);
+        let mut names = series.labels.keys();
+        series.silent.is_some() && names.any(|it| self.fields.contains_key(it) && is_dropped(it))
+    }
+
+    fn filter_for(&self, groups: &[&Series]) -> String {
+        GroupField::filter_for_any(groups.iter().map(|group| {
+            let term = |(name, it)| Some((self.fields.get(name)?, value_of_label(Some(it))));
+            group.labels.iter().filter_map(term).collect()
+        }))
+    }
+
+    async fn seek_heirs(
+        &mut self,
+        groups: &[&Series],
+        times: &Range<Nanos>,
+        filter: Option<String>,
+    ) -> Result<(), SearchError> {
+        let (rule, is_filtered) = (self.rule, filter.is_some());
+        let mut table = self.search(times.clone(), filter).await?;
+        // The filter may be too long. Better a page too many than none.
+        if table.is_none() && is_filtered {
+            table = self.search(times.clone(), None).await?;
+        }
+        match table {
+            Some(table) => self.find_heirs(groups, &Readings::new(&table, rule).of(rule), times),
+            None => groups.iter().for_each(|it| self.fall_back(&it.labels)),
         }
         Ok(())
     }
@@ -161,11 +210,16 @@ impl Review<'_> {
     }
 
     /// `None` if the search is refused, or times out.
-    async fn search(&self, from: Nanos, to: Nanos) -> Result<Option<Table>, SearchError> {
-        let question = Question {
-            from,
-            ..question(&[self.rule], to)
+    async fn search(
+        &self,
+        times: Range<Nanos>,
+        filter: Option<String>,
+    ) -> Result<Option<Table>, SearchError> {
+        let mut question = Question {
+            from: times.start,
+            ..question(&[self.rule], times.end)
         };
+        question.filters.extend(filter);
         let _permit = self.searcher.quota.searches.acquire().await;
         match self.searcher.context.node.search(question).await {
             Err(error) if error.is_passing() => Err(error),

@@ -169,6 +169,61 @@ async fn a_dead_service_fires_at_once_under_its_new_labels_when_its_rule_is_regr
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_regrouping_pages_for_no_replaced_host_of_a_healthy_service() {
+    for before in ["service", "service as app", "k8s.app"] {
+        let web = [("web on first", -99..150), ("web on second", 150..900)];
+        let world = World::new(&[&web[..], &[("pay", -99..50)]].concat());
+        for (by, until) in [(before, 300), ("host", 400)] {
+            let query = format!("| stats count() by {by}");
+            (world.save("quiet", json!({ "query": query, "below": 1 }))).await;
+            // The node that reviews the edit has never seen the revision before.
+            let node = world.start("a");
+            world.until(until).await;
+            node.stop().await;
+        }
+        assert_eq!(world.managed_by("host"), ["pay-1"], "{before}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn known_issue_a_regrouping_from_a_parsed_field_pages_for_replaced_hosts() {
+    let world = World::new(&[
+        ("web on first", -99..150),
+        ("web on second", 150..900),
+        ("pay", -99..50),
+    ]);
+    let _node = world.start("a");
+    for (by, until) in [("app", 300), ("host", 400)] {
+        let query = format!("| parse json | stats count() by {by}");
+        (world.save("quiet", json!({ "query": query, "below": 1 }))).await;
+        world.until(until).await;
+    }
+    assert_eq!(world.managed_by("host"), ["first", "pay-1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_regrouping_searches_no_further_back_than_the_wait() {
+    for (hold, windows) in [("0s", 0), ("5m", 30)] {
+        let world = World::new(&[("cart", -99..9000), ("pay", -99..50)]);
+        let _node = world.start("a");
+        for (by, until) in [("service", 3000), ("service, host", 3030)] {
+            world.questions.lock().clear();
+            let query = format!("| stats count() by {by}");
+            let rule = json!({ "query": query, "below": 1, "for": hold });
+            world.save("quiet", rule).await;
+            world.until(until).await;
+        }
+        assert_eq!(world.managed_by("host"), ["pay-1"], "{hold}");
+        let searches = world.questions.lock().len();
+        // The wait is reviewed before each try of the first evaluation, which takes two here.
+        assert!(
+            searches <= 2 * windows + 10,
+            "{searches} searches for {hold}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_service_whose_rows_have_expired_is_excluded_however_that_is_spelled() {
     let query = |filter| json!(format!("{filter} | stats count() by service"));
     for (field, value, is_excluded) in [

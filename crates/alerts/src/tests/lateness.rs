@@ -225,3 +225,27 @@ async fn known_issue_an_outage_of_writes_that_fails_no_search_pages_a_healthy_se
     world.until(300).await;
     assert!(world.heard().contains(&"firing quiet pay".into()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn known_issue_an_edit_of_the_condition_cuts_a_late_alert_in_two() {
+    let world = world_with(lagging("pay", 100..900, 60));
+    let _node = world.start("a");
+    for (above, until) in [(5, 400), (6, 600)] {
+        world.save("busy", json!({ "above": above })).await;
+        world.until(until).await;
+    }
+    let expected = ["firing busy pay", "resolved busy pay", "firing busy pay"];
+    assert_eq!(world.heard(), expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn known_issue_a_late_alert_for_a_low_value_ends_while_its_group_has_none() {
+    let world = World::new(&[("prompt", 100..105), ("web", -99..900)]);
+    world.conditions.lock().is_ratio = true;
+    world.lines.lock().extend(lagging("late", 100..105, 100));
+    world.save("low", json!({ "below": 10 })).await;
+    let _node = world.start("a");
+    world.until(400).await;
+    let expected = ["firing low prompt", "firing low late", "resolved low late"];
+    assert_eq!(world.heard(), expected);
+}

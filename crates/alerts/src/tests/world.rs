@@ -179,8 +179,8 @@ impl Node for TestNode {
         notifying.into_iter().map(|it| it.0).collect()
     }
 
-    /// It counts by service, under the last word of each field after `by`. A service has one `host`. It knows no
-    /// filter but `-service:NAME`.
+    /// It counts by service, under the last word of each field after `by`. A service has one `host`, unless
+    /// its lines are named `SERVICE on HOST`. It knows no filter but `-service:NAME`, and those for some groups.
     async fn search(&self, question: Question) -> Result<Table, SearchError> {
         self.0.resumed(&self.1).await;
         let (conditions, second) = (self.0.conditions.lock().clone(), self.0.second());
@@ -215,6 +215,20 @@ impl Node for TestNode {
             .retention_seconds
             .map_or(from, |it| from.max(second - it));
         let mut counts = self.0.counts(from..to, second);
+        let value_of = |key: &str, lines: &str| match (key, lines.split_once(" on ")) {
+            ("host", Some((_, it))) | (_, Some((it, _))) => label_value(it),
+            ("host", None) => label_value(&format!("{lines}-1")),
+            (_, None) => label_value(lines),
+        };
+        for groups in question.filters.iter().filter(|it| it.starts_with('(')) {
+            counts.retain(|lines, _| {
+                let is_met = |term: &str| {
+                    let (key, value) = term.split_once(':').unwrap();
+                    *value_of(key, lines) == *value.trim_matches('"')
+                };
+                (groups.split(" OR ")).any(|it| it.trim_matches(['(', ')']).split(' ').all(is_met))
+            });
+        }
         counts.retain(|service, _| {
             !question.query.contains(&format!("-service:{service} "))
                 && (question.services.as_ref()).is_none_or(|it| it.iter().any(|it| it == service))
@@ -239,17 +253,13 @@ impl Node for TestNode {
             .answered
             .lock()
             .push((self.0.second(), self.1.clone()));
-        let value_of = |key: &str, service: &str| match key {
-            "host" => Some(label_value(&format!("{service}-1"))),
-            _ => Some(label_value(service)),
-        };
         let is_skipped = |service: &str| {
             conditions
                 .has_durations
                 .is_some_and(|it| it != service && counts.contains_key(it))
         };
         let row = |(&service, &count)| Row {
-            keys: keys.iter().map(|it| value_of(it, service)).collect(),
+            keys: keys.iter().map(|it| Some(value_of(it, service))).collect(),
             value: (!conditions.has_texts && !is_skipped(service)).then_some(count as f64),
             skipped: if is_skipped(service) { count as u64 } else { 0 },
             is_kept: true,
