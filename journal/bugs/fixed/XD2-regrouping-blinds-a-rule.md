@@ -13,7 +13,7 @@ The heir of a silent group has no alert yet, and so counts as waiting since the 
 Only the windows within `for` can put off a page, so no earlier one is searched. As after an outage, at most the last 1,000 are.
 
 ## Cost
-If `for` is longer than 1,000 windows, the older part of a wait carries over unchecked, and the rule may page early.
+If `for` is longer than 1,000 windows, the older part of a wait carries over unchecked, and the rule may page early. The windows are searched again before each try of the first evaluation.
 
 ## Checks
 The test failed before the fix, with 589 searches where it allows 10.
