@@ -16,4 +16,4 @@ If the edit drops one of a silent group's labels, the search for its heirs is fi
 One search for every 64 silent groups that were last seen in one window, where there was one for all. [Some groups cannot be filtered for](../N-what-a-rule-for-silence-cannot-tell.md), and still get too many heirs.
 
 ## Checks
-The test failed before the fix.
+The test failed before the fix, and the outside script holds after it.

@@ -16,4 +16,4 @@ Only the windows within `for` can put off a page, so no earlier one is searched.
 If `for` is longer than 1,000 windows, the older part of a wait carries over unchecked, and the rule may page early. The windows are searched again before each try of the first evaluation.
 
 ## Checks
-The test failed before the fix, with 589 searches where it allows 10.
+The test failed before the fix, with 589 searches where it allows 10. The outside script holds after it.
