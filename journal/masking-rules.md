@@ -16,7 +16,7 @@ Independent testing of 2d182926 found 21 faults in masking, and its last fix had
 
 These were reasoned, not run. `logparse::places` uses the parser's own readers of pairs and formats. It has its own reader of JSON members, since the parser mends bad JSON by rewriting it, which moves offsets.
 
-The first plan was to let a pattern see the whole JSON line, and nothing more. That would have been a new loss: the manual's own `token=\S+` runs to the end of a compact line, and `\S+@\S+` matches all of it. So the narrowest match counts: in a value, or else in a member, or else in the line. For the same reason a line that is not stored has its keys judged by the names of its members. The loose rule for `card.number` in a text would have begun to take `order.number`.
+The first plan was to let a pattern see the whole JSON line, and nothing more. That would have been a new loss: the manual's own `token=\S+` runs to the end of a compact line, and `\S+@\S+` matches all of it. So the narrowest match counts: in a value, or else in a member, or else in the line. That went too far, and now holds only for patterns that a space would have ended ([XE6](bugs/fixed/XE6-a-pattern-does-not-mask-its-whole-match.md)). For the same reason a line that is not stored has its keys judged by the names of its members. The loose rule for `card.number` in a text would have begun to take `order.number`.
 
 ## A value ends with its string
 
@@ -28,7 +28,7 @@ The first plan was to let a pattern see the whole JSON line, and nothing more. T
 | Only the strings of valid JSON | Misses logfmt, Python's dictionaries and lines that were cut |
 | **A quoted stretch of one line that is set off on both sides** | Chosen. Valid JSON always passes, and a stray or unescaped quote nearly never does |
 
-What is never closed ends with its line. To learn that, the reader must look to the end of the text, and a text could ask for that at each of its keys. Failed searches therefore have a budget of 16 times the text. Beyond it the rest is masked, since only a crafted text gets there.
+What is never closed ended with its line at first, which stored cut private keys ([XE5](bugs/fixed/XE5-a-cut-value-of-several-lines-is-stored.md)). It now ends with its text or string, or before a stack frame. To learn that it is not closed, the reader must look to the end of the text, and a text could ask for that at each of its keys. Failed searches therefore have a budget of 16 times the text. Beyond it the rest is masked, since only a crafted text gets there.
 
 ## Masking changes no identity
 
@@ -41,6 +41,8 @@ By script, 2d182926 stored 900 logs under masking, by five inputs and three kind
 ## What a comparison with the old code found
 
 Fifty-two awkward lines were masked by both. One got worse: `{"password":NaN,"n":1}` lost `n`, since a value no longer ended at a quote. JSON's next member now counts as the next pair. One difference was accepted: in `"password:" abc` the key's string has ended, so `abc` stays.
+
+That comparison was too small. Independent testing then found nine leaks and losses that these rules had caused, XE1 to XE9, several by random passwords. The wrong guess was that a text has one right reading. Where it has two, both are now masked. A seeded test puts 20,000 random passwords into ten notations: 2,308 leaked or cost a neighbour before, and none does now. It leaves out the characters that end a value in each notation.
 
 ## Cost
 

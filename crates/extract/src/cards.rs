@@ -119,7 +119,14 @@ pub fn names_datadog_id(name: &str) -> bool {
 /// As in `dd.trace_id=1`, `"dd.span_id": "1"` and `"dd":{"trace_id":"1"`.
 fn is_datadog_id(text: &[u8], bytes: &Range<usize>) -> bool {
     let before = &text[bytes.start.saturating_sub(DATADOG_OBJECT_BYTES_MAX)..bytes.start];
-    let before = String::from_utf8_lossy(before).replace(['"', '\\', ' '], "");
+    let before = String::from_utf8_lossy(before);
+    // Whatever else stands between the sign and the digits means that the id is empty.
+    let gap = before.strip_suffix('"').unwrap_or(&before);
+    let gap = gap.trim_end_matches('\\');
+    if !(gap.ends_with(['=', ':']) || gap.ends_with(": ")) {
+        return false;
+    }
+    let before = before.replace(['"', '\\', ' '], "");
     let Some(name) = before.strip_suffix(['=', ':']) else {
         return false;
     };

@@ -4,7 +4,7 @@
 //! marked where it is written. An attribute is such a field if it has the same name and value, whoever parsed it.
 //!
 //! Under another name, `200` cannot be told from the status beside a `cvv=200`. So only a long value counts then, and only
-//! if it is masked whole.
+//! if it is masked whole, or is a word or a string of something that is.
 
 use std::{
     borrow::Cow,
@@ -74,6 +74,10 @@ impl Fields {
                 self.insert(name, value, &Marks::all_of(value.as_bytes()));
             }
             secrets.extend([run].into_iter().chain(pair.map(|it| it.1)));
+            secrets.extend(run.split(['"', '\'']));
+            secrets.extend(
+                run.split(|it: char| it.is_whitespace() || "\"'=:,;&()[]{}<>".contains(it)),
+            );
         }
         // A value that the text still shows is no secret, as the user in `user=administrator password=administrator`.
         secrets.retain(|it| it.len() >= DISTINCT_BYTES_MIN && !shown.contains(it));

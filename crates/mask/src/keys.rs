@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use memchr::memmem::Finder;
 use regex_syntax::hir::Hir;
+use stratum_logparse::places::may_be_message;
 
 use crate::{
     InvalidMasking,
@@ -71,6 +72,26 @@ impl Key {
         self.path.needle() == path
     }
 
+    /// Whether a line keeps the member of this `name` for being its message, which only whole words of that name mask.
+    /// Otherwise `age` would mask every `message`.
+    pub fn spares(&self, name: &[u8]) -> bool {
+        let Some(name) = str::from_utf8(name).ok().filter(|it| may_be_message(it)) else {
+            return false;
+        };
+        let begins_word = |at: &usize| match name.as_bytes()[..=*at] {
+            [.., last, first] if last.is_ascii_alphabetic() => {
+                last.is_ascii_lowercase() && first.is_ascii_uppercase()
+            }
+            _ => true,
+        };
+        let mut words = name.char_indices().map(|it| it.0).filter(begins_word);
+        !words.any(|at| {
+            path_of(&name[at..])
+                .strip_prefix(self.path.needle())
+                .is_some_and(ends_part)
+        })
+    }
+
     /// From where on it counts in a text: after all its outer parts have occurred, in the `path` or in one of the
     /// `forms` of the text.
     fn start_in(&self, path: &[u8], forms: &[Form]) -> Option<usize> {
@@ -126,8 +147,14 @@ fn ends_part(rest: &[u8]) -> bool {
 }
 
 /// Marks the values of the `keys` in the `text` of an attribute within this [`path`](path_of). Returns the one that the
-/// text leaves open.
-pub fn mark(keys: &[Key], path: &[u8], text: &[u8], marks: &mut Marks) -> Option<OpenValue> {
+/// text leaves open. If the text `is_line` that a log was parsed from, keys [spare](Key::spares) its message.
+pub fn mark(
+    keys: &[Key],
+    path: &[u8],
+    text: &[u8],
+    is_line: bool,
+    marks: &mut Marks,
+) -> Option<OpenValue> {
     if keys.is_empty() {
         return None;
     }
@@ -149,11 +176,20 @@ pub fn mark(keys: &[Key], path: &[u8], text: &[u8], marks: &mut Marks) -> Option
         let folded = Decoded::folded(layer.text);
         let mut has_any = false;
         for (key, start) in &keys {
+            if is_line && key.spares(layer.text) {
+                continue;
+            }
+            let mut last = layer.has_hidden_quotes().then_some(0..0);
             for end in ends_of(&key.own, &folded.text) {
                 let name = folded.written(end - key.own.needle().len()..end);
                 has_any = true;
-                if layer.string_at(name.start).is_none() && layer.place(name.start) >= *start {
-                    let opened = mark_value_of(name, layer, text, marks, &budget);
+                // A key within a string is left to that layer, unless its value may begin with the string's last quote.
+                let is_of_layer = layer.string_at(name.start).is_none_or(|string| {
+                    Reader::new(layer.text, &budget).start_of_value(name.end) == Some(string.end)
+                        && layer.may_open(string.end)
+                });
+                if is_of_layer && layer.place(name.start) >= *start {
+                    let opened = mark_value_of(name, layer, text, marks, &budget, &mut last);
                     open = open.or(opened);
                 }
             }
@@ -164,23 +200,32 @@ pub fn mark(keys: &[Key], path: &[u8], text: &[u8], marks: &mut Marks) -> Option
 }
 
 /// Marks the value of a key that has these `bytes` of a `layer` of the `text`. Returns it if the text leaves it open.
+/// If the layer is a second reading, it keeps the key's `last` value there.
 fn mark_value_of(
     bytes: Range<usize>,
     layer: &Layer,
     text: &[u8],
     marks: &mut Marks,
     budget: &Budget,
+    last: &mut Option<Range<usize>>,
 ) -> Option<OpenValue> {
     let mut mark = |layer: &Layer, name: Range<usize>, is_quoted: bool| {
         let reader = Reader::new(layer.text, budget);
         // What is within another value is not read again, which would take the square of their depth.
-        let is_known = |at| marks.has(layer.place(at));
+        // But a second reading may find a longer value than the first.
+        let is_known = |at| match &*last {
+            Some(last) if !is_quoted => last.contains(&at),
+            _ => marks.has(layer.place(at)),
+        } || layer.has_inner_quote(at);
         let value = match is_quoted {
             true => reader.value_of_member(name, is_known),
             false => reader.value_of(name, is_known),
         }?;
         let bytes = layer.place(value.bytes.start)..layer.place(value.bytes.end);
         marks.add(text, bytes, Mark::Secret);
+        if let (Some(last), false) = (last.as_mut(), is_quoted) {
+            *last = value.bytes;
+        }
         value.open.filter(|_| layer.is_whole_text())
     };
     let open = mark(layer, bytes.clone(), false);

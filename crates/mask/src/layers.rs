@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use crate::decoded::Decoded;
+use crate::{decoded::Decoded, values::begins_pair};
 
 /// Of strings within strings. Each doubles the backslashes of a quote.
 const DEPTH_MAX: u32 = 8;
@@ -89,6 +89,48 @@ impl Layer<'_> {
         self.outer.is_none()
     }
 
+    /// Whether it is a stretch of the layer around it, which has read the same keys without seeing its escaped quotes.
+    pub fn has_hidden_quotes(&self) -> bool {
+        let stretch = self.outer.as_ref().filter(|it| !it.is_string);
+        stretch.is_some_and(|it| {
+            let written = &it.layer.text[it.bytes.clone()];
+            written
+                .windows(2)
+                .any(|it| matches!(it, [b'\\', b'"' | b'\'']))
+        })
+    }
+
+    /// Whether an escaped quote begins `at` this byte, and a layer within will read it as a quote.
+    pub fn has_inner_quote(&self, at: usize) -> bool {
+        self.depth < DEPTH_MAX && escaped_quote(&self.text[at..]).is_some()
+    }
+
+    /// Whether the quote that seems to `close` a string may rather open another, which its writer has failed to escape.
+    /// It does not if what follows is JSON, or reads well as the text after a string.
+    pub fn may_open(&self, close: usize) -> bool {
+        let next = next_quote(self.text, close);
+        let between = &self.text[close + 1..next.unwrap_or_else(|it| it)];
+        let is_scalar = |word: &[u8]| {
+            matches!(word, b"true" | b"false" | b"null")
+                || word.iter().all(|it| b"0123456789+-.eE".contains(it))
+        };
+        let is_json = (between.split(|it| sets_off(it, b",:[]{}"))).all(is_scalar);
+        let first = between.iter().position(|it| !b",;.)]}/>".contains(it));
+        let after = &between[first.unwrap_or(between.len())..];
+        let is_apart = after.first().is_none_or(|it| sets_off(it, b"<"));
+        let Ok(next) = next else {
+            return !(is_json || is_apart || begins_pair(after));
+        };
+        let string = self
+            .strings
+            .binary_search_by_key(&(next + 1), |it| it.start);
+        match string.map(|it| &self.text[self.strings[it].clone()]) {
+            Err(_) => true,
+            Ok([]) => !(is_json || is_apart),
+            Ok([first, ..]) => !is_json && first.is_ascii_whitespace(),
+        }
+    }
+
     /// If it is a string: the layer that has it, and its place there.
     pub fn as_string(&self) -> Option<(&Layer<'_>, Range<usize>)> {
         let outer = self.outer.as_ref().filter(|it| it.is_string)?;
@@ -118,20 +160,60 @@ impl Layer<'_> {
 /// A string is set off on both sides, and ends on its line. So an apostrophe, an inch, or a quote that a writer has
 /// failed to escape begins none, and cannot hide a value.
 fn strings_of(text: &[u8]) -> Vec<Range<usize>> {
-    let sets_off = |byte: &u8, marks: &[u8]| byte.is_ascii_whitespace() || marks.contains(byte);
     let (mut strings, mut at) = (Vec::new(), 0);
     while let Some(found) = memchr::memchr2(b'"', b'\'', &text[at..]) {
         let open = at + found;
         at = open + 1;
-        if (text[..open].last()).is_none_or(|it| sets_off(it, b":=,;([{|"))
+        if text[..open].ends_with(b"\\") {
+            at = end_of_escaped(text, open);
+        } else if may_precede_string(&text[..open])
             && let Ok(close) = next_quote(text, open)
-            && (text.get(close + 1)).is_none_or(|it| sets_off(it, b":=,;)]}>|"))
+            && may_follow_string(&text[close + 1..])
         {
             strings.push(at..close);
             at = close + 1;
         }
     }
     strings
+}
+
+fn sets_off(byte: &u8, marks: &[u8]) -> bool {
+    byte.is_ascii_whitespace() || marks.contains(byte)
+}
+
+fn may_precede_string(before: &[u8]) -> bool {
+    before.last().is_none_or(|it| sets_off(it, b":=,;([{|"))
+}
+
+pub fn may_follow_string(after: &[u8]) -> bool {
+    match after {
+        [] | [b'.'] | [b'/' | b'?', b'>', ..] => true,
+        [b'.', next, ..] => next.is_ascii_whitespace(),
+        [next, ..] => sets_off(next, b":=,;)]}>|"),
+    }
+}
+
+/// Where strings may begin again after the escaped `quote` at this byte. Up to the next of its kind, other quotes belong
+/// to the escaped text, which must stay one stretch.
+fn end_of_escaped(text: &[u8], quote: usize) -> usize {
+    let rest = &text[quote + 1..];
+    let end = quote + 1 + memchr::memchr2(text[quote], b'\n', rest).unwrap_or(rest.len());
+    let is_within = match text.get(end) == Some(&text[quote]) {
+        true => text[end - 1] == b'\\',
+        false => may_precede_string(&text[..quote - 1]),
+    };
+    if is_within { end } else { quote + 1 }
+}
+
+/// The length of the escaped quote with which the `text` begins.
+pub fn escaped_quote(text: &[u8]) -> Option<usize> {
+    let backslashes = text
+        .iter()
+        .take(1 << DEPTH_MAX)
+        .take_while(|it| **it == b'\\')
+        .count();
+    (backslashes > 0 && matches!(text[backslashes..], [b'"' | b'\'', ..]))
+        .then_some(backslashes + 1)
 }
 
 /// The next quote of the kind of that at `open` which is not escaped. The error is where its line ends without one.

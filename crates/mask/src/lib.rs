@@ -82,6 +82,8 @@ pub struct Scanner {
     relations: Relations,
     /// The value at hand is an id, whatever its digits are.
     spares_cards: bool,
+    /// The value at hand is the line that its log was parsed from.
+    is_line: bool,
     /// Room for the text of a number.
     number: String,
 }
@@ -148,6 +150,7 @@ impl Masker {
             last_opened: None,
             relations: Relations::default(),
             spares_cards: false,
+            is_line: false,
             number: String::new(),
         }
     }
@@ -226,7 +229,7 @@ impl Scanner {
         let mut marks = Marks::default();
         if may_match {
             let path = keys::path_of(self.outer_path());
-            let opened = keys::mark(&self.masker.keys, &path, text, &mut marks);
+            let opened = keys::mark(&self.masker.keys, &path, text, self.is_line, &mut marks);
             self.last_opened = opened.or_else(|| self.opened_within_docker(text));
             self.kinds.keys |= marks.take_news();
             matches::mark(&self.masker.patterns, text, &mut marks);
@@ -240,10 +243,14 @@ impl Scanner {
     }
 
     fn note_marked(&mut self, text: &[u8], marks: &Marks) {
-        if let Some(texts) = &mut self.relations.marked_texts
-            && let Ok(text) = str::from_utf8(text)
-        {
-            texts.push((text.to_owned(), marks.clone()));
+        if let Some(texts) = &mut self.relations.marked_texts {
+            // Each byte keeps its place, and so its mark.
+            let mut valid = String::new();
+            for chunk in text.utf8_chunks() {
+                valid.push_str(chunk.valid());
+                valid.extend(chunk.invalid().iter().map(|_| '?'));
+            }
+            texts.push((valid, marks.clone()));
         }
     }
 

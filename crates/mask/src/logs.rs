@@ -174,7 +174,8 @@ impl Scanner {
             return marks;
         }
         for field in places::members(line).into_iter().map(|it| it.field) {
-            if self.may_match(field.name.as_bytes()) && self.is_listed(&field.name) {
+            let name = field.name.as_bytes();
+            if self.may_match(name) && self.keys_of(&field.name).any(|it| !it.spares(name)) {
                 marks.add(text, field.bytes, Mark::Secret);
             }
         }
@@ -191,6 +192,7 @@ impl Scanner {
             &self.masker.keys,
             &[],
             wrapped.value.as_bytes(),
+            false,
             &mut Marks::default(),
         )
     }

@@ -1,8 +1,8 @@
 //! Which matches of a pattern are masked.
 //!
 //! A pattern sees a text as it is written, and with its escapes read. In a JSON object it also sees each member, and each
-//! member's value, and the narrowest match counts. So `"token":"\w+"` finds its member, while `token=\S+` ends with its
-//! string, and does not take all the members that follow without a space.
+//! member's value. Its whole match is masked, unless that leaves a member only for want of a space between members. So
+//! `token=\S+` ends with its string, while `secret.*` takes the rest of the line.
 
 use std::{cell::OnceCell, ops::Range};
 
@@ -34,6 +34,7 @@ pub fn mark(patterns: &[Pattern], text: &[u8], marks: &mut Marks) {
         });
         // Of each member: what is marked in it by itself, once a match has met it.
         let mut has_own = vec![None; leaves.len()];
+        let beyond = OnceCell::new();
         for bytes in wide {
             let first = leaves.partition_point(|it| it.bytes.end <= bytes.start);
             let met = (first..leaves.len()).take_while(|it| leaves[*it].bytes.start < bytes.end);
@@ -47,11 +48,36 @@ pub fn mark(patterns: &[Pattern], text: &[u8], marks: &mut Marks) {
                 let next = own.partition_point(|it| it.start < bytes.end);
                 is_narrowed |= own[..next].last().is_some_and(|it| it.end > bytes.start);
             }
-            if !is_narrowed {
+            let is_meant = || {
+                let beyond = beyond.get_or_init(|| beyond_members(pattern, text, leaves));
+                beyond.has_any_in(bytes.clone())
+            };
+            if !is_narrowed || is_meant() {
                 marks.add(text, bytes, Mark::Secret);
             }
         }
     }
+}
+
+/// The matches that lie within none of the `leaves`, even once those have spaces around them.
+fn beyond_members(pattern: &Pattern, text: &[u8], leaves: &[Member]) -> Marks {
+    let (mut spaced, mut spaces, mut copied) = (Vec::new(), Vec::new(), 0);
+    for at in leaves.iter().flat_map(|it| [it.bytes.start, it.bytes.end]) {
+        spaced.extend(&text[copied..at]);
+        spaces.push(spaced.len());
+        spaced.push(b' ');
+        copied = at;
+    }
+    spaced.extend(&text[copied..]);
+    let mut marks = Marks::default();
+    for bytes in in_both_forms(pattern, &spaced, Decoded::of_all_escapes(&spaced).as_ref()) {
+        let [first, last] =
+            [bytes.start, bytes.end].map(|at| spaces.partition_point(|it| *it < at));
+        if first != last || first % 2 == 0 {
+            marks.add(text, bytes.start - first..bytes.end - last, Mark::Secret);
+        }
+    }
+    marks
 }
 
 /// Those in its value, and those that need its name or its quotes, by their starts.

@@ -49,7 +49,8 @@ impl OpenValue {
         let is_nested = std::mem::take(&mut self.is_due) || depth_of(line) > self.depth;
         // An error's message may end as a key does: `Invalid token:`.
         let is_first = !std::mem::replace(&mut self.has_begun, true);
-        match is_nested && !has_time_and_level(line) && !(is_first && is_frame(line)) {
+        let is_other = is_first && (is_frame(line) || begins_with_level(line));
+        match is_nested && !has_time_and_level(line) && !is_other {
             true => Line::Within,
             false => Line::After,
         }
@@ -70,6 +71,22 @@ impl OpenValue {
         }
         text[..taken].trim_ascii_end().len()
     }
+}
+
+/// Whether a `line` is a frame of a stack trace, or begins another log.
+pub fn is_no_value(line: &[u8]) -> bool {
+    let line = String::from_utf8_lossy(line);
+    let line = without_prefix(line.trim_end_matches('\r'));
+    let is_pythons = line.starts_with("  File \"") && line.contains("\", line ");
+    is_frame(line) || is_pythons || has_time_and_level(line) || begins_with_level(line)
+}
+
+/// A logger that leaves the time to its runtime, and pads its levels, writes lines that only seem indented.
+fn begins_with_level(line: &str) -> bool {
+    const LEVELS: [&str; 7] = [
+        "TRACE", "DEBUG", "INFO", "NOTICE", "WARN", "WARNING", "ERROR",
+    ];
+    (line.trim_ascii_start().split_once(' ')).is_some_and(|it| LEVELS.contains(&it.0))
 }
 
 /// Orders lines by their nesting. The items of a list in YAML need not be indented further than their key.

@@ -129,7 +129,7 @@ impl Scanner {
         let may_match = !is_own && self.may_match(key.as_bytes());
         let new_value = match value {
             Value::Empty => None,
-            _ if may_match && self.is_listed(key) => self.whole_value(key, value),
+            _ if may_match && self.keys_of(key).next().is_some() => self.whole_value(key, value),
             Value::Text(names) if is_own && key == PUSHED_KEYS => {
                 let names = Vec::from_iter(names.split(',').map(str::to_owned));
                 let masked = self.each(&names, |this, it| this.text(it));
@@ -137,7 +137,10 @@ impl Scanner {
             }
             _ if is_own && key == PUSHED_LINE => {
                 let marks = self.relations.of_pushed_line.clone();
-                self.value_with(value, marks)
+                self.is_line = true;
+                let masked = self.value_with(value, marks);
+                self.is_line = false;
+                masked
             }
             _ if has_members(value) => {
                 let (marks, length) = (self.marks_of_field(key, value), self.path.len());
@@ -172,12 +175,13 @@ impl Scanner {
         stars
     }
 
-    pub(crate) fn is_listed(&self, key: &str) -> bool {
+    /// The listed keys that name the attribute with this `key`.
+    pub(crate) fn keys_of(&self, key: &str) -> impl Iterator<Item = &keys::Key> {
         let name = [self.outer_path(), key].concat();
         // Only a key that is its very name masks a service, or the key `name` would make all services one.
         let is_service = name == "service.name" || KUBERNETES_SERVICE_KEYS.contains(&&*name);
         let path = keys::path_of(&name);
-        (self.masker.keys.iter()).any(|it| it.names(&path) && (!is_service || it.is(&path)))
+        (self.masker.keys.iter()).filter(move |it| it.names(&path) && (!is_service || it.is(&path)))
     }
 
     #[inline]
@@ -195,11 +199,18 @@ impl Scanner {
     #[inline]
     fn marks_of_field(&self, key: &str, value: &Value) -> Marks {
         let fields = &self.relations.fields;
-        if fields.is_empty() || matches!(value, Value::Bytes(_) | Value::Map(_) | Value::Array(_)) {
+        if fields.is_empty() || matches!(value, Value::Map(_) | Value::Array(_)) {
             return Marks::default();
         }
-        let name = || [self.outer_path(), key].concat();
-        fields.marks_of(name, value.text(&mut String::new()))
+        // An item of a list has no key, and goes by the list's name.
+        let name = || match key {
+            "" => self.outer_path().trim_end_matches('.').to_owned(),
+            _ => [self.outer_path(), key].concat(),
+        };
+        match value {
+            Value::Bytes(bytes) => fields.marks_of(name, str::from_utf8(bytes).unwrap_or_default()),
+            other => fields.marks_of(name, other.text(&mut String::new())),
+        }
     }
 
     /// Of a text or a scalar that has these `marks` besides its own.
@@ -221,6 +232,11 @@ impl Scanner {
         })
     }
 
+    fn item<'a>(&mut self, item: &Value<'a>) -> Option<Value<'a>> {
+        let marks = self.marks_of_field("", item);
+        self.value_with(item, marks)
+    }
+
     /// A number in which anything is masked becomes a text.
     fn value<'a>(&mut self, value: &Value<'a>) -> Option<Value<'a>> {
         let has_patterns = !self.masker.patterns.is_empty();
@@ -236,7 +252,7 @@ impl Scanner {
                 masked
             }
             Value::Bytes(bytes) => return self.bytes(bytes).map(|it| Value::Bytes(it.into())),
-            Value::Array(items) => return self.each(items, Self::value).map(Value::Array),
+            Value::Array(items) => return self.each(items, Self::item).map(Value::Array),
             Value::Map(members) => return self.attributes(members).map(Value::Map),
         };
         text.map(|it| Value::Text(it.into()))

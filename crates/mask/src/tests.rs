@@ -6,6 +6,8 @@ use stratum_model::{Event, Link, Log, Origin, Span, SpanId, TraceId, Value};
 
 use super::*;
 
+mod readings;
+
 const CARD: &str = "4111111111111111";
 
 fn masking(keys: &[&str], patterns: &[&str]) -> Masking {
@@ -563,7 +565,7 @@ fn a_key_masks_the_elements_under_it() {
             "<Card>\n  <card>1</card>\n  <b>2</b>\n</Card> 5 -> <Card>\n  ***\n</Card> 5",
             "<card><![CDATA[</card>]]>a</card> -> <card>***</card>",
             &format!("<a:cvv {long}>731</a:cvv> -> <a:cvv {long}>***</a:cvv>"),
-            "<card><holder>Ann\nok -> <card>***\nok",
+            "<card><holder>Ann\nLee -> <card>***",
         ],
     );
 }
@@ -581,7 +583,7 @@ fn what_is_never_closed_ends_with_its_line_or_its_string() {
             r#"{"m":"/pay?token=","n":"Invalid token:","o":1}"#,
             r#"msg="Invalid token:" n=1 {'m': 'no token:', 'n': 1}"#,
             "token:\nport: 1",
-            "token=\n  charged",
+            "token=\n  charged -> token=\n  ***",
             "token:\n INFO 2027-01-10T04:00:00Z charged",
         ],
     );

@@ -2,7 +2,8 @@
 //!
 //! 1. A value that begins with a quote or a tag ends at its close.
 //! 2. Any other ends at the first space or the next pair, outside the quotes and brackets that it opens.
-//! 3. What is never closed ends with its line. Within a word it opens nothing, since a password may have any character.
+//! 3. What is never closed was cut, and takes the rest of its layer, up to a stack trace or another log. Within a word it
+//!    opens nothing, since a password may have any character.
 //! 4. A value that has only opened when its line ends goes on in the lines below ([`OpenValue`]).
 
 mod elements;
@@ -11,17 +12,21 @@ use std::{cell::Cell, ops::Range};
 
 use crate::{
     keys::repeat_bytes,
-    layers::{next_quote, next_quote_from},
-    open_value::OpenValue,
+    layers::{escaped_quote, may_follow_string, next_quote, next_quote_from},
+    open_value::{OpenValue, is_no_value},
 };
 
 /// Of a name, and between a name and its value besides white space, so that looking for one takes bounded time.
 const GAP_BYTES_MAX: usize = 128;
+/// How far the brackets around a value are sought, on either side.
+const AROUND_BYTES_MAX: usize = 1024;
 /// YAML's, for a text in the lines below.
 const BLOCK_SIGNS: [&[u8]; 6] = [b"|", b"|-", b"|+", b">", b">-", b">+"];
 /// These end a value only before a space or another pair.
 const PUNCTUATION: &[u8] = b",;&)]}'\"";
 const ESCAPE: u8 = 0x1b;
+/// What may stand between a name and its sign.
+const AFTER_NAME: &[&str] = &["\"", "'", "]", "%22", "&quot;"];
 
 /// How much may still be read in search of closes that never come. Beyond that, whatever opens takes the rest of its
 /// layer. So a text that opens thousands of values takes linear time, and keeps no secret.
@@ -82,7 +87,7 @@ impl<'t> Reader<'t> {
         if let Some(tag) = self.tag_around(name.start, end) {
             return (!is_known(tag.bytes.end - 1)).then(|| self.content_of(&tag))?;
         }
-        let at = self.skip(end, &["\"", "'", "]", "%22", "&quot;"]);
+        let at = self.skip(end, AFTER_NAME);
         let sign = match self.text[at..] {
             [b'=', b'>', ..] => Sign::Other,
             [b'=', ..] if at == end => Sign::OfPair,
@@ -105,6 +110,17 @@ impl<'t> Reader<'t> {
         self.value_after(name.start, at, sign, is_known)
     }
 
+    /// Of a key that ends `at` this byte, if a sign follows it.
+    pub fn start_of_value(&self, at: usize) -> Option<usize> {
+        let sign = self.skip(at + self.nested_bytes(at), AFTER_NAME);
+        Some(self.skip(self.end_of_sign(sign)?, &[]))
+    }
+
+    fn end_of_sign(&self, at: usize) -> Option<usize> {
+        let signs = ["=>", "=", ":", "%3d", "%3a"];
+        Some(at + signs.into_iter().find(|it| self.has_at(at, it))?.len())
+    }
+
     /// That of the key at `key`, if there is a sign `at` this byte.
     fn value_after(
         &self,
@@ -113,8 +129,7 @@ impl<'t> Reader<'t> {
         sign: Sign,
         is_known: impl Fn(usize) -> bool,
     ) -> Option<Value> {
-        let signs = ["=>", "=", ":", "%3d", "%3a"];
-        let after_sign = at + signs.into_iter().find(|it| self.has_at(at, it))?.len();
+        let after_sign = self.end_of_sign(at)?;
         let start = self.skip(after_sign, &[]);
         if start < self.text.len() && is_known(start) {
             return None;
@@ -125,7 +140,8 @@ impl<'t> Reader<'t> {
             let is_empty = sign == Sign::OfPair && gap.ends_with(b" ") && begins_pair(rest);
             return (!is_empty).then(|| self.value_at(key, start, sign));
         }
-        if sign == Sign::OfPair {
+        // An empty pair at the end of a log leaves nothing open for the next.
+        if sign == Sign::OfPair && rest.is_empty() {
             return None;
         }
         let below = self.with_lines_below(
@@ -173,7 +189,7 @@ impl<'t> Reader<'t> {
             .into_iter()
             .find(|it| self.has_at(start, it));
         let Some(end) = self.end_of_word(start + scheme.map_or(0, str::len), sign) else {
-            return self.rest_of_line(key, start, b"{[(,");
+            return self.rest_of_text(key, start, b"{[(,");
         };
         let is_block = sign != Sign::OfPair
             && BLOCK_SIGNS.contains(&&self.text[start..end])
@@ -184,7 +200,28 @@ impl<'t> Reader<'t> {
         }
     }
 
-    /// Of a value that is never closed. It goes on below if its line has nothing of it, or ends with one of the `marks`.
+    /// Of a value that is never closed: [its line](Self::rest_of_line), and [those after it](Self::end_of_cut).
+    fn rest_of_text(&self, key: usize, start: usize, marks: &[u8]) -> Value {
+        let mut value = self.rest_of_line(key, start, marks);
+        value.bytes.end = self.end_of_cut(value.bytes.end);
+        value
+    }
+
+    /// Of a value that was cut, and goes at least up to the byte `at`.
+    fn end_of_cut(&self, at: usize) -> usize {
+        let mut end = self.line_end(at);
+        while end < self.text.len() && !self.ends_value(end) {
+            end = self.line_end(end + 1);
+        }
+        at + self.text[at..end].trim_ascii_end().len()
+    }
+
+    /// Whether a frame or another log follows the line break `at` this byte.
+    fn ends_value(&self, at: usize) -> bool {
+        is_no_value(&self.text[at + 1..self.line_end(at + 1)])
+    }
+
+    /// Of a value that is not closed on its line. It goes on below if its line has nothing of it, or ends with one of the `marks`.
     fn rest_of_line(&self, key: usize, start: usize, marks: &[u8]) -> Value {
         let line = self.text[start..self.line_end(start)].trim_ascii_end();
         let bytes = start..start + line.len();
@@ -241,8 +278,7 @@ impl<'t> Reader<'t> {
             next = next_quote_from(text, quote, end + 1);
             self.budget.spend(next.unwrap_or_else(|it| it) - end);
         }
-        let line = text[open + 1..line_end].trim_ascii_end();
-        (next.ok().filter(|it| closes(*it))).unwrap_or(open + 1 + line.len())
+        (next.ok().filter(|it| closes(*it))).unwrap_or_else(|| self.end_of_cut(open + 1))
     }
 
     /// Whether the quote `at` this byte is not the start of a word.
@@ -269,6 +305,8 @@ impl<'t> Reader<'t> {
             match byte {
                 _ if self.budget.is_spent() => return Some(self.text.len() - 1),
                 b'\n' if !may_span && !self.goes_on_below(at) => break,
+                // A traceback quotes the first line of a call.
+                b'\n' if opening == b'(' && self.ends_value(at) => break,
                 b'"' | b'\'' => at = self.close_of_quote(at).unwrap_or(at),
                 _ if byte == opening => depth += 1,
                 _ if byte == closing && depth == 1 => return Some(at),
@@ -279,6 +317,23 @@ impl<'t> Reader<'t> {
         }
         self.budget.spend(at - open);
         None
+    }
+
+    /// Whether the `brackets` within a word that begins at `start` are rather a character of a password, and the close of
+    /// something around it, as in `User(password=ab(cd, id=5)`. Then that has no other close.
+    fn is_close_of_outer(&self, start: usize, brackets: Range<usize>) -> bool {
+        let (text, open, close) = (self.text, brackets.start, brackets.end);
+        let within = &text[open + 1..close];
+        let after = &text[close + 1..text.len().min(close + AROUND_BYTES_MAX)];
+        let is_all_seen = after.len() == text.len() - close - 1 || after.contains(&b'\n');
+        let is_object = || is_type(&text[start..open]) && begins_item(within);
+        if open - start > GAP_BYTES_MAX || !within.contains(&b' ') || !is_all_seen || is_object() {
+            return false;
+        }
+        let (opening, closing) = (text[open], text[close]);
+        let before = text[..start].iter().rev().take(AROUND_BYTES_MAX);
+        let around = unmatched(before.take_while(|it| **it != b'\n'), opening, closing);
+        unmatched(after.iter(), closing, opening) < around
     }
 
     /// Whether the line that ends `at` this byte ends within brackets, as those of an object that is printed indented do.
@@ -296,25 +351,37 @@ impl<'t> Reader<'t> {
             let close = match byte {
                 // As Rust and Node print an object: `Card { holder: "Ann" }`.
                 b' ' if rest.starts_with(b"{") && is_type(&text[start..at]) => {
-                    Some(self.close_of_bracket(at + 1, true)?)
+                    match self.close_of_bracket(at + 1, true) {
+                        None if begins_fields(&rest[1..]) => return None,
+                        None => break,
+                        close => close,
+                    }
                 }
                 _ if byte.is_ascii_whitespace() || byte == ESCAPE => break,
                 _ if PUNCTUATION.contains(&byte) && begins_pair(rest) => break,
                 b',' if begins_member(rest) => break,
+                b'\\' if ends_escaped_string(&text[at..]) && self.is_in_escaped_string(start) => {
+                    break;
+                }
                 b'{' | b'[' if at == start => Some(self.close_of_bracket(at, true)?),
                 b'{' | b'[' | b'(' if rest.first().is_none_or(|it| b"\r\n".contains(it)) => {
                     Some(self.close_of_bracket(at, true)?)
                 }
-                b'{' | b'[' | b'(' => self.close_of_bracket(at, false),
+                b'{' | b'[' | b'(' => self.close_of_bracket(at, false).filter(|it| {
+                    let is_outer = self.is_close_of_outer(start, at..*it);
+                    self.budget.spend(if is_outer { it - at } else { 0 });
+                    !is_outer
+                }),
                 b'"' | b'\'' if rest.first().is_some_and(|it| !it.is_ascii_whitespace()) => {
                     self.close_of_quote(at)
                 }
                 _ => None,
             };
+            let is_whole = sign == Sign::OfMember
+                || sign == Sign::Other && at == start && b"{[".contains(&byte);
             at = close.unwrap_or(at) + 1;
-            if let Some(close) = close {
+            if close.is_some() {
                 closed = at;
-                let is_whole = sign == Sign::OfMember || b"]}".contains(&text[close]);
                 if is_whole && text.get(at).is_some_and(|it| PUNCTUATION.contains(it)) {
                     break;
                 }
@@ -322,6 +389,12 @@ impl<'t> Reader<'t> {
         }
         let trailing = text[closed..at].iter().rev();
         Some(at - trailing.take_while(|it| PUNCTUATION.contains(it)).count())
+    }
+
+    /// Whether the last double quote before the byte `at` is escaped.
+    fn is_in_escaped_string(&self, at: usize) -> bool {
+        let before = &self.text[at.saturating_sub(AROUND_BYTES_MAX)..at];
+        memchr::memrchr(b'"', before).is_some_and(|it| before[..it].ends_with(b"\\"))
     }
 
     /// Of the `_2`, `.old` or `[0]` that follows a key which ends `at` this byte. `Password.java:12` has no such thing.
@@ -389,6 +462,45 @@ fn is_type(word: &[u8]) -> bool {
     word.first().is_some_and(u8::is_ascii_uppercase) && word.iter().all(u8::is_ascii_alphanumeric)
 }
 
+/// How many of the `bytes` are a `bracket` that follows no `partner`.
+fn unmatched<'t>(bytes: impl Iterator<Item = &'t u8>, bracket: u8, partner: u8) -> usize {
+    let (mut count, mut partners) = (0, 0);
+    for &byte in bytes {
+        match partners {
+            _ if byte == partner => partners += 1,
+            _ if byte != bracket => {}
+            0 => count += 1,
+            _ => partners -= 1,
+        }
+    }
+    count
+}
+
+/// What follows the name or the number with which the `text` begins.
+fn after_word(text: &[u8]) -> &[u8] {
+    let is_of_word = |it: &&u8| it.is_ascii_alphanumeric() || !it.is_ascii() || **it == b'_';
+    &text[text.iter().take_while(is_of_word).count()..]
+}
+
+/// As `Ann,`, `holder=` and a quote do, within the brackets of an object.
+fn begins_item(text: &[u8]) -> bool {
+    matches!(
+        after_word(text),
+        [b',' | b' ' | b'=' | b':' | b'"' | b'\'', ..]
+    )
+}
+
+/// As ` holder:` or the end of a line does, after the brace of an object.
+fn begins_fields(text: &[u8]) -> bool {
+    let text = text.strip_prefix(b" ").unwrap_or(text);
+    let rest = after_word(text);
+    rest.starts_with(b" =") || !rest.starts_with(b" ")
+}
+
+fn ends_escaped_string(text: &[u8]) -> bool {
+    escaped_quote(text).is_some_and(|it| text[it - 1] == b'"' && may_follow_string(&text[it..]))
+}
+
 /// As `"id":` does, after a value such as `NaN` that is not quite JSON.
 fn begins_member(text: &[u8]) -> bool {
     let name = &text[..text.len().min(GAP_BYTES_MAX)];
@@ -396,7 +508,7 @@ fn begins_member(text: &[u8]) -> bool {
         && next_quote(name, 0).is_ok_and(|it| text.get(it + 1) == Some(&b':'))
 }
 
-fn begins_pair(text: &[u8]) -> bool {
+pub fn begins_pair(text: &[u8]) -> bool {
     let is_of_name = |it: &&u8| it.is_ascii_alphanumeric() || b"_-.".contains(it);
     let length = text
         .iter()

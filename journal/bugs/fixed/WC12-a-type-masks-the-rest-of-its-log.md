@@ -8,4 +8,4 @@
 
 **The cause.** Whatever was not closed ran to the end of the text.
 
-**The fix.** It ends with its line or its string, and within a word it opens nothing. Searches that fail have a budget, beyond which the rest is masked, so the time stays linear.
+**The fix.** It ends with its string or before a stack frame ([at first with its line](XE5-a-cut-value-of-several-lines-is-stored.md)), and within a word it opens nothing. Searches that fail have a budget, beyond which the rest is masked, so the time stays linear.

@@ -8,4 +8,4 @@
 
 **The cause.** `=` opened a value, and any indented log went on with it.
 
-**The fix.** A bare `=` opens nothing. A line that begins with a time and a level ends any value, and a stack frame cannot be the first line of one.
+**The fix.** A bare `=` opens nothing for later logs. A line that begins with a time and a level ends any value, and a stack frame cannot be the first line of one.

@@ -37,3 +37,31 @@ pub(super) fn mask_origin<'a>(
     }
     Some(masked)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use stratum_mask::Masker;
+    use stratum_model::{Masking, Tenant};
+
+    use super::*;
+
+    /// The syslog that a stopping node leaves behind is masked twice.
+    #[test]
+    fn known_issue_a_pseudonym_that_a_pattern_matches_gets_another() {
+        let masking = Masking {
+            patterns: vec![r"vault\w+".into(), r"\b[0-9a-f]{12}\b".into()],
+            ..Masking::default()
+        };
+        let mut scanner = Arc::new(Masker::new(&masking).unwrap()).scanner();
+        let sealer = Sealer::new(&[7; 32], &Tenant::default());
+        let sent = Origin {
+            resource: vec![(KEY.into(), "vault7".into())],
+            ..Origin::default()
+        };
+        let once = mask_origin(&mut scanner, &sent, sealer).unwrap();
+        let twice = mask_origin(&mut scanner, &once, sealer).unwrap();
+        assert_ne!(once.resource, twice.resource);
+    }
+}

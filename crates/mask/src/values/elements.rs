@@ -50,11 +50,14 @@ impl Reader<'_> {
     pub(super) fn content_of(&self, tag: &Tag) -> Option<Value> {
         let (text, start) = (self.text, tag.bytes.end);
         let Some(close) = self.close_of_element(tag) else {
-            // As in `Optional<Card>`.
-            let is_type = text[..tag.bytes.start]
-                .last()
-                .is_some_and(u8::is_ascii_alphanumeric);
-            return (!is_type).then(|| self.rest_of_line(tag.name.start, start, b">["));
+            return (!self.may_be_type(tag)).then(|| {
+                // As in `login <token> <user>`, also once that is masked.
+                let is_placeholder = self.has_at(start, " <") || self.has_at(start, " *");
+                match is_placeholder {
+                    true => self.rest_of_line(tag.name.start, start + 1, b""),
+                    false => self.rest_of_text(tag.name.start, start, b">["),
+                }
+            });
         };
         let content = &text[start..close.start];
         let start = close.start - content.trim_ascii_start().len();
@@ -66,6 +69,22 @@ impl Reader<'_> {
             true => start + CDATA.0.len()..start + content.len() - CDATA.1.len(),
             false => start..start + content.len(),
         }))
+    }
+
+    /// As in `Optional<Card>`, which follows a word, and has no content right after it.
+    fn may_be_type(&self, tag: &Tag) -> bool {
+        let (before, after) = (&self.text[..tag.bytes.start], &self.text[tag.bytes.end..]);
+        let mut word =
+            (after.iter().take(GAP_BYTES_MAX)).take_while(|it| !it.is_ascii_whitespace());
+        let goes_on = match after {
+            [b':', b':', ..] => true,
+            [next, ..] => {
+                self.text[tag.name.start].is_ascii_uppercase() && b">,;:.()[]{}'\"\\".contains(next)
+            }
+            [] => false,
+        };
+        before.last().is_some_and(u8::is_ascii_alphanumeric)
+            && (goes_on || word.all(u8::is_ascii_punctuation))
     }
 
     /// The tag that closes this one.
@@ -88,7 +107,12 @@ impl Reader<'_> {
                     let end = at + 1 + name.len();
                     return Some(open..end + usize::from(self.has_at(end, ">")));
                 }
-            } else if is_named(at) && self.tag_at(open).is_some() {
+            } else if let Some(inner) = is_named(at).then(|| self.tag_at(open)).flatten() {
+                // Or each type in a stack trace would have all the rest searched.
+                if self.may_be_type(tag) && self.may_be_type(&inner) {
+                    self.budget.spend(open - tag.bytes.end);
+                    return None;
+                }
                 depth += 1;
             }
         }
