@@ -118,14 +118,22 @@ impl Layer<'_> {
         let first = between.iter().position(|it| !b",;.)]}/>".contains(it));
         let after = &between[first.unwrap_or(between.len())..];
         let is_apart = after.first().is_none_or(|it| sets_off(it, b"<"));
+        let reads_well = is_json || is_apart || begins_pair(after);
         let Ok(next) = next else {
-            return !(is_json || is_apart || begins_pair(after));
+            return !reads_well;
         };
         let string = self
             .strings
             .binary_search_by_key(&(next + 1), |it| it.start);
         match string.map(|it| &self.text[self.strings[it].clone()]) {
-            Err(_) => true,
+            // A quote that begins a word would not close the value.
+            Err(_) => {
+                !(reads_well
+                    && self
+                        .text
+                        .get(next + 1)
+                        .is_some_and(u8::is_ascii_alphanumeric))
+            }
             Ok([]) => !(is_json || is_apart),
             Ok([first, ..]) => !is_json && first.is_ascii_whitespace(),
         }

@@ -30,6 +30,7 @@ fn a_quote_that_seems_to_end_a_string_may_open_a_value() {
             "password=a[1],Xk9 user=ann -> password=*** user=ann",
             r#"url="/a?password=" user="ann" note="""#,
             r#"url="/a?password=" note="" n=5"#,
+            r#"why="no password:" password=a"bc -> why="no password:" password=***"#,
             r#"<a url="/a?password="/><b>5</b>"#,
             r#"["password=",1,true," a"]"#,
         ],
