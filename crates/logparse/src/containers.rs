@@ -14,6 +14,8 @@
 
 use std::borrow::Cow;
 
+use chrono::{DateTime, TimeDelta};
+
 use crate::{json::Content, limits::LINE_BYTES_MAX, members::Members, open_logs::HalfLine};
 
 /// Docker cuts only where its buffer is full. A shorter `log` without a line break is a whole line.
@@ -21,6 +23,8 @@ const DOCKER_PART_BYTES: usize = 16 << 10;
 pub const DOCKER_START: &[u8] = br#"{"log":""#;
 /// So much of an unfinished line shows whether it continues a stack trace.
 const HALF_LINE_BYTES: usize = 256;
+/// The kubelet rotates no more often by default, so no whole file lies between two parts that are closer in time.
+const ROTATION_INTERVAL: TimeDelta = TimeDelta::seconds(10);
 const STREAMS: [&str; 2] = ["stdout", "stderr"];
 
 /// One line of a runtime's file: `before`, `text` and `after` together.
@@ -154,6 +158,16 @@ impl<T> Unfinished<T> {
         }
     }
 
+    /// Whether the first `part` of another file can be its rest, by their times.
+    fn may_go_on_with(&self, part: &Part) -> bool {
+        let time_of = |line: &[u8]| {
+            let word = line.split(|it| *it == b' ').next()?;
+            DateTime::parse_from_rfc3339(str::from_utf8(word).ok()?).ok()
+        };
+        (time_of(&self.line).zip(time_of(part.before)))
+            .is_some_and(|(start, rest)| start <= rest && rest - start < ROTATION_INTERVAL)
+    }
+
     /// CRI cuts between any two bytes.
     fn take_half_character(&mut self) -> Vec<u8> {
         self.line.split_off(whole_characters(&self.line).len())
@@ -199,8 +213,10 @@ impl<T> Joiner<T> {
     pub fn push<'l>(&mut self, line: &'l [u8], tag: T) -> [Option<Joined<'l, T>>; 2] {
         let may_be_dockers = self.is_holding() || line.len() >= DOCKER_PART_BYTES;
         let part = Part::of_cri(line).or_else(|| may_be_dockers.then(|| Part::of_docker(line))?);
-        let inherited =
-            (part.as_ref()).and_then(|it| Some((it.stream, self.inherited.0[it.stream].take()?)));
+        let inherited = part.as_ref().and_then(|part| {
+            let start = self.inherited.0[part.stream].take()?;
+            start.may_go_on_with(part).then_some((part.stream, start))
+        });
         let has_seam = inherited.is_some();
         if let Some((stream, start)) = inherited {
             self.streams[stream] = Some(start);
@@ -298,6 +314,18 @@ mod tests {
             (cri(6, "stdout P never ended"), 6),
         ];
         assert_eq!(joined(&lines), expected);
+    }
+
+    #[test]
+    fn a_part_from_another_file_is_joined_only_to_what_came_soon_after_it() {
+        for (second, is_joined) in [(19, false), (20, true), (23, true), (31, false)] {
+            let (mut before, mut joiner) = (Joiner::default(), Joiner::default());
+            before.push(cri(20, "stdout P a").as_bytes(), 0);
+            joiner.inherited = before.last_parts();
+            let rest = cri(second, "stdout F b");
+            let [_, line] = joiner.push(rest.as_bytes(), 1);
+            assert_eq!(line.unwrap().seam.is_some(), is_joined, "{second}");
+        }
     }
 
     #[test]

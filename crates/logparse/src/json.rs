@@ -167,6 +167,8 @@ pub struct Content {
     pub(crate) wraps_a_line: bool,
     /// All that the object around such a line says of its writer.
     pub(crate) wrapper: String,
+    /// Its level is journald's in a shipper's object. All of a program's output has one priority, whatever it says.
+    pub(crate) has_only_priority: bool,
 }
 
 impl Content {
@@ -322,8 +324,10 @@ impl Objects {
             place: u8::from(needs != Needs::Nothing),
             needs,
         });
-        let wraps_a_line =
-            level.is_none() && message.as_ref().is_some_and(|it| flat.0[it.0].0 == "log");
+        let has_only_priority = level.is_some_and(|it| flat.0[it.0].0 == "PRIORITY")
+            && !logger.contains(&("PRIORITY", LEVEL));
+        let wraps_a_line = (level.is_none() || has_only_priority)
+            && message.as_ref().is_some_and(|it| flat.0[it.0].0 == "log");
         let wrapper = match wraps_a_line {
             true => wrapper_of(&flat),
             false => String::new(),
@@ -359,6 +363,7 @@ impl Objects {
             exact_time,
             wraps_a_line,
             wrapper,
+            has_only_priority,
         };
         (offer, content)
     }
@@ -407,7 +412,11 @@ impl Objects {
 /// The members of an object around a program's line, but for those that differ from line to line.
 fn wrapper_of(flat: &Flat) -> String {
     let is_of_its_line = |name: &str| {
-        name == "log" || TIMES.contains(&name) || name.contains("time") || name.ends_with("offset")
+        let small = name.to_ascii_lowercase();
+        name == "log"
+            || TIMES.contains(&name)
+            || small.contains("time")
+            || small.ends_with("offset")
     };
     let members = flat.0.iter().filter(|it| !is_of_its_line(&it.0));
     let mut wrapper = String::new();

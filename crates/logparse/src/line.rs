@@ -89,7 +89,8 @@ impl LineReader {
         calendar: Calendar,
     ) {
         let (inner_offer, inner, is_object) = self.read_inner(line, calendar);
-        if offer.levels[0].is_none() || (is_object && !content.wraps_a_line) {
+        let beats_priority = content.has_only_priority && inner_offer.certain_level().is_some();
+        if offer.levels[0].is_none() || beats_priority || (is_object && !content.wraps_a_line) {
             offer.levels = inner_offer.levels;
             offer.prefers_second_level = inner_offer.prefers_second_level;
         }
@@ -156,15 +157,16 @@ impl Message {
     /// it is no object.
     pub fn read_document(json: &str, calendar: Calendar) -> Option<Self> {
         let mut document = Self::of(Objects::default().read_whole(json, calendar)?);
+        let is_unparsed = document.level.is_none() || document.content.has_only_priority;
         if let Some(text) = &document.content.message
-            && (document.level.is_none() || document.time.is_none())
+            && (is_unparsed || document.time.is_none())
         {
             let line = Self::read(text, calendar);
             if document.time.is_none() {
                 (document.time, document.is_time_local) = (line.time, line.is_time_local);
             }
-            if document.level.is_none() {
-                document.level = line.level;
+            if is_unparsed {
+                document.level = line.level.or(document.level);
                 let own = document.content.attributes.len();
                 document.content.add(line.content);
                 let added = document.content.attributes[own..].iter();

@@ -2,7 +2,7 @@
 //!
 //! A plain file has one writer. A container's has one for each stream, and a shipper's archive one for each stream of
 //! each container. A writer's log is closed by its next log, by a pause, or by any line that is dated over a second
-//! from its last.
+//! after its last. Only a line of its own also closes it by being so much older.
 //!
 //! Invariants: a line joins only a log of its own writer, and logs leave in the order of their first lines. So a closed
 //! log waits behind an open one, unless that waits for the rest of a line.
@@ -21,6 +21,8 @@ use crate::{
 /// be slow, or have its output relayed a line at a time.
 const WAIT: Duration = Duration::from_millis(100);
 const WAIT_FOR_EXPECTED_LINES: Duration = Duration::from_secs(1);
+/// After so long a silence, by a runtime's times, no line is the rest of a stack trace.
+const REST_DELAY_MAX: u64 = 30 * SECOND as u64;
 /// Each line looks at them all. With more, the one that has been silent longest is forgotten.
 const WRITERS_MAX: usize = 32;
 /// Of the logs that wait behind an open one, which is closed beyond either.
@@ -102,6 +104,8 @@ impl<T> OpenLogs<T> {
         for at in 0..self.writers.len() {
             let writer = &self.writers[at];
             let is_near = match writer.time.zip(time) {
+                // A shipper interleaves its containers in chunks.
+                Some((last, time)) if time < last && writer.name != name => true,
                 Some((last, time)) => last.abs_diff(time) <= SECOND as u64,
                 None => writer.name == name,
             };
@@ -111,6 +115,9 @@ impl<T> OpenLogs<T> {
         }
         let at = self.bring_forward(name);
         let writer = &mut self.writers[at];
+        if (writer.time.zip(time)).is_some_and(|it| it.0.abs_diff(it.1) > REST_DELAY_MAX) {
+            writer.stack_traces = StackTraces::default();
+        }
         writer.time = time;
         let has_trace = writer.stack_traces.has_trace();
         let verdict = writer.stack_traces.judge(written, offer.likely_level());
@@ -256,7 +263,7 @@ impl<T> OpenLogs<T> {
         let latest = self.writers.last()?.time;
         let is_expecting = |it: &&Writer| it.open.is_some() && it.stack_traces.expects_more();
         let waits = self.writers.iter().filter(is_expecting).map(|writer| {
-            let silence = latest.zip(writer.time).map_or(0, |it| it.0.abs_diff(it.1));
+            let silence = (latest.zip(writer.time)).map_or(0, |it| it.0.max(it.1).abs_diff(it.1));
             WAIT_FOR_EXPECTED_LINES.saturating_sub(Duration::from_nanos(silence))
         });
         (!self.held.is_empty()).then(|| waits.fold(WAIT, Duration::max))

@@ -250,6 +250,11 @@ impl<T> Parser<T> {
         if goes_on {
             return self.read_piece(line, tag, Offer::of_continuation());
         }
+        self.push_line(line, tag);
+    }
+
+    /// A whole line, or the first piece of a long one that is no object.
+    fn push_line(&mut self, line: &[u8], tag: T) {
         self.origin = Content::default();
         if !self.joins_cut_lines {
             let (line, seam) = (line.into(), None);
@@ -317,8 +322,13 @@ impl<T> Parser<T> {
 
     /// Each is a record of text, and has the origin that the object names in any of them.
     fn read_object_pieces(&mut self) {
-        let pieces = mem::take(&mut self.object_pieces);
-        if pieces.is_empty() {
+        let mut pieces = mem::take(&mut self.object_pieces);
+        pieces.retain(|it| !it.0.is_empty());
+        if pieces.len() <= 1 {
+            // It only lacked its line break.
+            if let Some((line, tag)) = pieces.pop() {
+                self.push_line(&line, tag);
+            }
             return;
         }
         let line = Vec::from_iter(pieces.iter().flat_map(|it| &it.0).copied());

@@ -24,6 +24,15 @@ use crate::{fields::without_colours, level, limits::LINE_BYTES_MAX};
 const HEADER_BYTES: usize = 128;
 /// Of one log. Each takes an id.
 const LINES_MAX: usize = 10_000;
+/// Of the lines of a trace that are not indented, whose halves the patterns for whole lines would miss.
+const MARGIN_STARTS: [&str; 6] = [
+    "Caused by: ",
+    "During handling of the above exception",
+    "The above exception was the direct cause",
+    "Traceback (most recent call last):",
+    "goroutine ",
+    "created by ",
+];
 
 macro_rules! patterns {
     ($($(#[$doc:meta])* $name:ident = $($form:literal)|+;)*) => {$(
@@ -55,6 +64,8 @@ patterns! {
     /// Of Python's `stack_info`, and of a thread in a JVM's dump.
     DUMP_START = r"^Stack \(most recent call last\):$" | r"^\s+java\.lang\.Thread\.State: ";
     PYTHON_START = r"^Traceback \(most recent call last\):$";
+    /// It is indented, and yet continues no stack.
+    PYTHON_GROUP_START = r"^  \+ Exception Group Traceback ";
     /// The exception, after its frames.
     PYTHON_END = r"^[A-Za-z_][\w.<>]*(?:: |:?$)";
     PYTHON_CHAIN = r"^During handling of the above exception" | r"^The above exception was the direct cause";
@@ -63,8 +74,7 @@ patterns! {
     /// Of Node, of Ruby and of Python.
     EXCEPTION = r"^(?:Uncaught )?(?:\w+::)*\w*(?:Error|Exception)(?:: | \(| \[\w+\]: |:?$)"
         | r"^[A-Z]\w*(?:::\w+)+(?:: | \()"
-        | r"^\S+:\d+:in [`']"
-        | r"^  \+ Exception Group Traceback ";
+        | r"^\S+:\d+:in [`']";
     /// Of Java and .NET. The last is the header of .NET's console logger, whose message follows it indented.
     UNCAUGHT = r#"^Exception in thread ""# | r"^Unhandled [eE]xception[.:] " | r"^(?:warn|fail|crit): \S+\[\d+\]$";
     PYTHON_UNCAUGHT = r"^Exception (?:in thread |ignored )";
@@ -156,7 +166,12 @@ impl StackTraces {
     /// Whether a line that begins with this `start` seems to be one that joins.
     pub fn would_continue(&self, start: &str) -> bool {
         let plain = without_colours(start);
-        self.state_if_joined(plain.trim_end().as_bytes()).is_some()
+        let text = plain.trim_end();
+        let may_become = |it: &&str| it.starts_with(text) || text.starts_with(it);
+        let ends_a_call = |end: &&str| GO_LINE.is_match(format!("{plain}{end}").as_bytes());
+        self.state_if_joined(text.as_bytes()).is_some()
+            || (self.is_within_trace() && MARGIN_STARTS.iter().any(may_become))
+            || (self.state == State::Go && [")", "()"].iter().any(ends_a_call))
     }
 
     /// `line` is what the program wrote, and states that `level`.
@@ -187,6 +202,7 @@ impl StackTraces {
         match self.state {
             Closed => None,
             state if text.is_empty() => self.expects_more().then_some(state),
+            Trace | Dump | Python | PythonFrames | Go if PYTHON_GROUP_START.is_match(text) => None,
             state @ (Dump | Python | PythonFrames | Go) if is_indented() => Some(state),
             _ if let Some(state) = state_after_frame(text) => Some(state),
             Warning | PythonFrames if begins_with_level(text) => None,
@@ -243,6 +259,7 @@ fn state_after_exception(text: &[u8]) -> Option<State> {
         text,
         [
             (&PYTHON_START, Python),
+            (&PYTHON_GROUP_START, Trace),
             (&QUALIFIED_EXCEPTION, Trace),
             (&EXCEPTION, Trace),
         ],

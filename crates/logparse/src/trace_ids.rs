@@ -5,7 +5,7 @@
 //! Of several ids a whole one wins, then one under a column's own name, then one that is not nested, and then the first.
 //! A span that is named with or beside another trace than the winner does not count.
 
-use std::sync::LazyLock;
+use std::{borrow::Cow, sync::LazyLock};
 
 use regex::Regex;
 use serde_json::{Value as Json, value::RawValue};
@@ -69,15 +69,24 @@ type Rank = [bool; 3];
 #[derive(Default)]
 pub struct TraceIds {
     trace: Option<(Rank, TraceId)>,
-    /// Each trace that was named by itself, with the keys of the objects around it.
-    traces: Vec<(String, TraceId)>,
+    /// Each that was named by itself.
+    traces: Vec<OfferedTrace>,
     spans: Vec<OfferedSpan>,
+}
+
+struct OfferedTrace {
+    id: TraceId,
+    /// The keys of the objects around it.
+    parents: String,
+    /// See [`tracer_of`].
+    tracer: &'static str,
 }
 
 struct OfferedSpan {
     rank: Rank,
     id: SpanId,
     parents: String,
+    tracer: &'static str,
     /// If one value names both.
     trace: Option<TraceId>,
 }
@@ -95,8 +104,11 @@ impl TraceIds {
 
     pub fn span_id(&self) -> Option<SpanId> {
         let is_of_its_trace = |span: &&OfferedSpan| {
-            let beside = self.traces.iter().find(|it| it.0 == span.parents);
-            may_be_one_trace(self.trace_id(), span.trace.or(beside.map(|it| it.1)))
+            // Of the traces beside it, its own tracer's counts. If that leaves a doubt, the winner does.
+            let is_winner = |id| may_be_one_trace(self.trace_id(), id);
+            let beside = (self.traces.iter().filter(|it| it.parents == span.parents))
+                .max_by_key(|it| (it.tracer == span.tracer, is_winner(Some(it.id))));
+            is_winner(span.trace.or(beside.map(|it| it.id)))
         };
         let spans = self.spans.iter().filter(is_of_its_trace);
         Some(spans.rev().max_by_key(|it| it.rank)?.id)
@@ -108,8 +120,8 @@ impl TraceIds {
         if !(DIGITS_MIN..=256).contains(&value.len()) {
             return;
         }
-        let name = (NAMES.iter()).find_map(|(name, it)| Some((parents_of(key, name)?, it)));
-        let Some((parents, spelling)) = name.filter(|it| !is_of_another_trace(it.0)) else {
+        let name = (NAMES.iter()).find_map(|it| Some((parents_of(key, it.0)?, *it)));
+        let Some((parents, (name, spelling))) = name.filter(|it| !is_of_another_trace(it.0)) else {
             return;
         };
         let [trace, span] = spelling(value).unwrap_or_default();
@@ -122,7 +134,11 @@ impl TraceIds {
                 self.trace = Some((rank, id));
             }
             if span.is_none() && self.traces.len() < CANDIDATES_MAX {
-                self.traces.push((parents.into(), id));
+                self.traces.push(OfferedTrace {
+                    id,
+                    parents: parents.into(),
+                    tracer: tracer_of(name),
+                });
             }
         }
         if let Some(digits) = span.filter(|_| self.spans.len() < CANDIDATES_MAX)
@@ -132,6 +148,7 @@ impl TraceIds {
                 rank: rank(digits.len() == 16),
                 id,
                 parents: parents.into(),
+                tracer: tracer_of(name),
                 trace: trace_id,
             });
         }
@@ -158,7 +175,11 @@ impl TraceIds {
             Json::String(text) => self.offer(key, text),
             // Datadog's decimal ids may be numbers.
             Json::Number(number) if key.starts_with("dd") => self.offer(key, &number.to_string()),
-            Json::Array(items) => items.iter().for_each(|it| self.offer_json(key, it)),
+            Json::Array(items) => {
+                for (number, item) in items.iter().enumerate() {
+                    self.offer_json(&key_of_item(key, number, item.is_object()), item);
+                }
+            }
             Json::Object(members) if key.len() <= KEY_BYTES_MAX => {
                 for (inner, value) in members {
                     self.offer_json(&format!("{key}.{inner}"), value);
@@ -185,7 +206,12 @@ impl TraceIds {
             Value::Bytes(bytes) if let Some(id) = SpanId::from_bytes(bytes) => {
                 self.offer(key, &id.to_string())
             }
-            Value::Array(items) => items.iter().for_each(|it| self.offer_value(key, it)),
+            Value::Array(items) => {
+                for (number, item) in items.iter().enumerate() {
+                    let is_object = matches!(item, Value::Map(_));
+                    self.offer_value(&key_of_item(key, number, is_object), item);
+                }
+            }
             Value::Map(members) if key.len() <= KEY_BYTES_MAX => {
                 for (inner, value) in members {
                     self.offer_value(&format!("{key}.{inner}"), value);
@@ -251,6 +277,20 @@ fn parents_of<'k>(key: &'k str, name: &str) -> Option<&'k str> {
     // GELF puts an underscore before each field of a program's.
     let parents = key[..start].trim_end_matches('_');
     (parents.is_empty() || parents.ends_with('.')).then_some(parents)
+}
+
+/// What one of [`NAMES`] has before `trace` or `span`, as `dd` or `xb3`.
+fn tracer_of(name: &str) -> &str {
+    let halves = name.split_once("tr").or_else(|| name.split_once("sp"));
+    halves.map_or(name, |it| it.0)
+}
+
+/// The members of one object in a list are not beside those of another.
+fn key_of_item(key: &str, number: usize, is_object: bool) -> Cow<'_, str> {
+    match is_object && key.len() <= KEY_BYTES_MAX {
+        true => format!("{key}.{number}").into(),
+        false => key.into(),
+    }
 }
 
 fn is_of_another_trace(parents: &str) -> bool {

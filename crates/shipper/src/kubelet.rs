@@ -27,6 +27,13 @@ static CUT_POD: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(&format!("^(.+?){suffix}$")).expect("the pattern is valid")
 });
 
+/// As the name `0.log.20270101-040000.gz` has it.
+pub fn time_of_rotation(name: &str) -> Option<&str> {
+    static TIME: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"\.log\.([0-9]{8}-[0-9]{6})").expect("the pattern is valid"));
+    Some(TIME.captures(name)?.get(1)?.as_str())
+}
+
 #[derive(Clone)]
 pub struct Container {
     name: String,

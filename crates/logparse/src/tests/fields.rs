@@ -264,3 +264,22 @@ fn an_access_log_may_have_a_virtual_host_several_clients_or_no_request() {
         assert_eq!(attributes(&load(&[line]).0[0]), expected);
     }
 }
+
+#[test]
+fn a_messages_level_outranks_the_priority_under_which_journald_filed_it() {
+    for (text, expected) in [
+        ("ERROR no order=17", Level::Error),
+        (r#"{"level":"error","msg":"no","order":17}"#, Level::Error),
+        ("paid order=17", Level::Info),
+    ] {
+        let entry = |key: &str| {
+            serde_json::json!({ key: text, "PRIORITY": "6", "_TRANSPORT": "stdout" }).to_string()
+        };
+        let document = Message::read_document(&entry("message"), UTC).unwrap();
+        let document = document.into_record("", None);
+        for log in [document, load(&[entry("log")]).0.remove(0)] {
+            assert_eq!(level(&log), expected.name(), "{text}");
+            assert!(attributes(&log).contains("order=17"), "{text}");
+        }
+    }
+}

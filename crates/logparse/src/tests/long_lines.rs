@@ -52,3 +52,16 @@ fn the_parts_of_two_services_lines_are_not_joined() {
     let billings = logs.iter().find(|it| it.body.contains("secret")).unwrap();
     assert_eq!(billings.content.service.as_deref(), Some("billing"));
 }
+
+#[test]
+fn an_object_within_the_limit_is_read_whole_with_or_without_a_line_break() {
+    for (bytes, end) in [(150_000, ""), (150_000, "\n"), (LINE_BYTES_MAX, "\n")] {
+        let start = r#"{"msg":"failed","order":17,"response":""#;
+        let text = format!("{start}{}\"}}{end}", "x".repeat(bytes - start.len() - 2));
+        let mut parser = parser_in("+01:00");
+        pieces(text.as_bytes()).for_each(|it| parser.push(it, ()));
+        let logs = parser.take(Sequel::End);
+        assert!(logs.len() == 1 && logs[0].body == "failed", "{bytes}");
+        assert!(attributes(&logs[0]).starts_with("order=17 "));
+    }
+}

@@ -185,3 +185,100 @@ fn a_crash_is_an_error_though_each_of_its_lines_comes_after_a_pause() {
         assert!(logs[2..].iter().all(|it| level(it).is_empty()), "{crash}");
     }
 }
+
+const HANDLED: &str =
+    "ERROR retrying\nTraceback (most recent call last):\n  File \"a.py\", line 1\nKeyError: 7";
+const STACK_INFO: &str = "INFO slow\nStack (most recent call last):\n  File \"a.py\", line 1";
+const GROUP: &str = "  + Exception Group Traceback (most recent call last):\n  |   File \"a.py\", line 5\n  | ExceptionGroup: unhandled";
+const SYNTAX_ERROR: &str = "  File \"a.py\", line 1\n    pay(\nSyntaxError: never closed";
+
+/// The level and the number of lines of each log.
+fn shapes(logs: &[Log]) -> Vec<(&'static str, usize)> {
+    Vec::from_iter(logs.iter().map(|it| (level(it), it.body.lines().count())))
+}
+
+#[test]
+fn an_exception_group_is_no_part_of_the_stack_before_it() {
+    for before in [HANDLED, STACK_INFO] {
+        let (logs, _) = load(&before.lines().chain(GROUP.lines()).collect_vec());
+        assert_eq!(shapes(&logs)[1..], [("ERROR", 3)], "{before}");
+        assert!(logs[1].may_continue);
+    }
+    let cause = "\n\nDuring handling of the above exception, another exception occurred:\n";
+    for before in ["ERROR failed".to_owned(), format!("{HANDLED}{cause}")] {
+        let (logs, _) = load(&before.split('\n').chain(GROUP.lines()).collect_vec());
+        assert_eq!(logs.len(), 1, "{before}");
+    }
+}
+
+#[test]
+fn a_crash_long_after_a_stack_is_not_its_rest() {
+    let goroutine = "goroutine 7 [running]:\nmain.main()\n\t/app/shop.go:4 +0x28";
+    for before in [HANDLED, STACK_INFO, goroutine] {
+        for crash in [GROUP, SYNTAX_ERROR, goroutine] {
+            let lines = [(4, before), (7, crash)].map(|(hour, text)| {
+                (text.lines()).map(move |it| format!("2027-01-01T0{hour}:00:00Z stderr F {it}"))
+            });
+            let (logs, _) = load(&lines.into_iter().flatten().collect_vec());
+            assert_eq!(shapes(&logs)[1..], [("ERROR", 3)], "{before}\n{crash}");
+            assert!(logs[1].may_continue);
+        }
+    }
+}
+
+#[test]
+fn neither_a_shippers_own_time_nor_an_older_line_of_another_writer_cuts_a_trace() {
+    let line = |service: &str, second: u32, log: &str, (name, value): (&str, usize)| {
+        let time = format!("2027-01-01T04:00:0{second}Z");
+        serde_json::json!({ "log": log, "stream": "stderr", "time": time, "service": service, name: value })
+            .to_string()
+    };
+    for name in ["ingestionTime", "observedTimestamp", "fileOffset", "offset"] {
+        let lines = HANDLED.lines().enumerate();
+        let mut lines = Vec::from_iter(lines.map(|it| line("shop", 5, it.1, (name, it.0))));
+        assert_eq!(shapes(&load(&lines).0), [("ERROR", 4)], "{name}");
+        lines.insert(2, line("search", 2, "INFO up", (name, 0)));
+        assert_eq!(shapes(&load(&lines).0), [("ERROR", 4), ("INFO", 1)]);
+    }
+}
+
+#[test]
+fn known_issue_some_crashes_are_taken_for_the_rest_of_an_earlier_stack() {
+    let mut parser = parser_in("+01:00");
+    for text in [HANDLED, SYNTAX_ERROR] {
+        (text.lines()).for_each(|it| parser.push(format!("{it}\n").as_bytes(), ()));
+        parser.end_log();
+    }
+    assert_eq!(shapes(&parser.take(Sequel::End)), [("ERROR", 4), ("", 3)]);
+}
+
+#[test]
+fn known_issue_a_later_line_of_another_writer_cuts_a_trace() {
+    let lines = HANDLED.lines();
+    let mut lines = Vec::from_iter(lines.map(|it| format!("2027-01-01T04:00:00Z stderr F {it}")));
+    lines.insert(2, "2027-01-01T04:00:03Z stdout F INFO up".into());
+    let expected = [("ERROR", 2), ("INFO", 1), ("", 2)];
+    assert_eq!(shapes(&load(&lines).0), expected);
+}
+
+#[test]
+fn a_trace_waits_wherever_a_line_at_its_margin_is_cut() {
+    let go = "ERROR failed\ngoroutine 7 [running]:";
+    let chain = "During handling of the above exception, another exception occurred:";
+    for (before, line) in [
+        ("ERROR failed\n\tat a()", "Caused by: java.io.IOException"),
+        (HANDLED, chain),
+        (HANDLED, "The above exception was the direct cause of"),
+        (&format!("{HANDLED}\n{chain}"), "Traceback (most recent"),
+        (go, "main.pay(0xc000012345, 0x2)"),
+        (go, "created by main.main"),
+        (go, "goroutine 8 [select]:"),
+    ] {
+        let mut parser = parser_in("+01:00");
+        (before.lines()).for_each(|it| parser.push(format!("{it}\n").as_bytes(), ()));
+        for half in (1..=line.len()).map(|it| &line[..it]) {
+            assert!(!parser.holds_uncut_log(Some(half.as_bytes())), "{half}");
+        }
+        assert!(parser.holds_uncut_log(Some(b"Calling the bank... ")));
+    }
+}

@@ -101,3 +101,26 @@ fn a_log_has_no_span_of_another_trace() {
         assert_eq!(ids_of(&line), [Some(TRACE.into()), None], "{line}");
     }
 }
+
+#[test]
+fn a_span_goes_with_the_trace_of_its_own_tracer_and_its_own_item() {
+    let other = "ab0123456789abcdef0123456789abcd";
+    for first in [
+        r#""xray_trace_id":"1-5759e988-bd862e3fe1be46a994272793""#,
+        r#""logging.googleapis.com/trace":"projects/a/traces/$O""#,
+        r#""dd.trace_id":"1234567890123456789","dd.span_id":"987654321098765432""#,
+        r#""x-b3-traceid":"$O","x-b3-spanid":"162692cf4dc66d24""#,
+    ] {
+        let line = format!(r#"{{{first},"trace_id":"$T","span_id":"$S"}}"#).replace("$O", other);
+        let expected = [TRACE, SPAN].map(|it| Some(it.into()));
+        assert_eq!(ids_of(&line), expected, "{line}");
+    }
+    for line in [
+        r#"{"trace_id":"$T","x-b3-traceid":"$O","x-b3-spanid":"$S"}"#,
+        r#"{"items":[{"trace_id":"$T"},{"trace_id":"$O","span_id":"$S"}]}"#,
+        r#"{"job":{"otelTraceID":"$O","span_id":"$S"},"trace_id":"$T"}"#,
+    ] {
+        let line = line.replace("$O", other);
+        assert_eq!(ids_of(&line), [Some(TRACE.into()), None], "{line}");
+    }
+}

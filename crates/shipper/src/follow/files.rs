@@ -558,6 +558,44 @@ mod tests {
     }
 
     #[test]
+    fn the_kubelets_generations_follow_each_other_by_name_whenever_they_were_packed() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = root.path().join("pods/shop_cart-0_0b-1c/app");
+        fs::create_dir_all(&folder).unwrap();
+        let log = folder.join("0.log");
+        fs::write(&log, "2027-01-01T04:00:00Z stdout F up\n").unwrap();
+        let owner = Owner {
+            service: None,
+            host: None,
+        };
+        let state = LoadState::new(&root.path().join("state"), &owner);
+        let patterns = Patterns::new(std::slice::from_ref(&log)).unwrap();
+        let mut files = Files::new(patterns, state, "store".into()).unwrap();
+        files.poll();
+        let names = ["0.log.20270101-040010", "0.log.20270101-040020", "0.log"];
+        for (number, name) in names[..2].iter().enumerate() {
+            fs::rename(&log, folder.join(name)).unwrap();
+            fs::write(&log, format!("2027-01-01T04:01:0{number}Z stdout F up\n")).unwrap();
+            files.poll();
+        }
+        // As its packing leaves it.
+        let oldest = (files.tails.iter_mut()).find(|it| it.known.seen.name == names[0]);
+        oldest.unwrap().known.seen.written += 60 * stratum_model::SECOND;
+        let before = names.map(|name| {
+            let tail = files.tails.iter().find(|it| it.known.seen.name == name);
+            Some(
+                &*tail
+                    .unwrap()
+                    .predecessor(files.tails.iter())?
+                    .known
+                    .seen
+                    .name,
+            )
+        });
+        assert_eq!(before, [None, Some(names[0]), Some(names[1])]);
+    }
+
+    #[test]
     fn a_deleted_file_is_closed_though_the_state_cannot_be_written() {
         let root = tempfile::tempdir().unwrap();
         let [log, folder, away] = ["app.log", "state", "away"].map(|it| root.path().join(it));

@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     file_identity::{FileObservation, KnownFile, Uid, now, written_at},
-    kubelet::Container,
+    kubelet::{self, Container},
     race,
     request::Encoder,
     source::Source,
@@ -260,20 +260,21 @@ impl Tail {
     /// If this is a container's file whose first line is yet to be read: the generation before it, among `others`.
     pub fn predecessor<'t>(&self, others: impl Iterator<Item = &'t Self>) -> Option<&'t Self> {
         (self.container.as_ref()).filter(|_| self.reader.is_none() && self.position == 0)?;
-        let age = |it: &Self| {
-            (
-                it.ask_for_writer_at.is_none(),
-                it.known.seen.written,
-                it.known.id,
-            )
-        };
         let is_earlier = |it: &&Self| {
             (&it.known.seen.folder, &it.known.log_name)
                 == (&self.known.seen.folder, &self.known.log_name)
                 && !it.is_succeeded
-                && age(it) < age(self)
+                && it.generation() < self.generation()
         };
-        others.filter(is_earlier).max_by_key(|it| age(it))
+        others.filter(is_earlier).max_by_key(|it| it.generation())
+    }
+
+    /// Greater for a later file of one log. The kubelet's names count, since its archive is dated when it was packed.
+    fn generation(&self) -> impl Ord {
+        let seen = &self.known.seen;
+        let rotated = kubelet::time_of_rotation(&seen.name);
+        let written = rotated.is_none().then_some((seen.written, self.known.id));
+        (self.ask_for_writer_at.is_none(), rotated, written)
     }
 
     /// Of the lines with whose starts it ends.
