@@ -136,13 +136,24 @@ impl FairSemaphore {
     /// How many the tenant may hold once this lane has one.
     fn room(&self, held: &Held, lane: Lane) -> usize {
         let busy = held.by_lane.len() + usize::from(!held.by_lane.contains_key(&lane));
+        self.room_with(busy)
+    }
+
+    /// The same, while so many of its lanes are `busy`.
+    fn room_with(&self, busy: usize) -> usize {
         let idle = self.lanes.saturating_sub(busy);
         self.tenant_held_max.saturating_sub(idle).max(1)
     }
 
     fn is_at_own_limit(&self, held: &Held, asker: &(Lane, Arc<str>)) -> bool {
         held.by_lane_and_person.get(asker).is_some_and(|&in_lane| {
-            let in_all_lanes_max = (self.room(held, asker.0) - 1).max(2);
+            // By the person's own lanes, since the room that others' lanes add goes when they end.
+            let is_own = |&&lane: &&Lane| {
+                held.by_lane_and_person
+                    .contains_key(&(lane, asker.1.clone()))
+            };
+            let own_lanes = held.by_lane.keys().filter(is_own).count();
+            let in_all_lanes_max = (self.room_with(own_lanes) - 1).max(2);
             in_lane >= self.person_held_max || held.by_person[&asker.1] >= in_all_lanes_max
         })
     }
@@ -258,6 +269,21 @@ mod tests {
             let _own = Vec::from_iter((flooded..4).map(|it| take("noisy", it, "ann").unwrap()));
             let _colleagues = take("noisy", 0, "bob").unwrap();
             assert!(take("quiet", 0, "ann").is_some(), "{permits}, {flooded}");
+        }
+    }
+
+    #[test]
+    fn a_colleagues_other_lane_gives_a_person_no_more() {
+        for permits in 8..50 {
+            let semaphore = FairSemaphore::with_lanes(permits, 4);
+            let take = |lane, person| semaphore.acquire_in("shop", lane, person).now_or_never();
+            let flood = |lane| std::iter::from_fn(move || take(lane, "ann"));
+            let mut held = Vec::from_iter(take(1, "ann").into_iter().chain(flood(0)));
+            held.extend(flood(1));
+            let quick = take(2, "carl").unwrap();
+            held.extend(flood(0).chain(flood(1)));
+            drop(quick);
+            assert!(take(0, "bob").is_some(), "{permits}");
         }
     }
 }
