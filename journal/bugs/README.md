@@ -108,6 +108,9 @@ Those that begin with W were found on release 0.4 by independent testing, and KA
 | [WF15](fixed/WF15-journalds-priority-is-lost.md) | journald's priority is lost once a shipper renames the message | fixed |
 | [WG1](fixed/WG1-documents-with-their-own-uid-are-doubled.md) | Logs with a `log.record.uid` of their own are doubled once ids are lost | fixed, for rows that are stored from now on |
 | [WG2](fixed/WG2-a-retry-from-a-clock-that-is-ahead-is-doubled.md) | A forwarder's retry from a clock that is ahead is doubled, and different events become one | fixed, from feature level 4 on |
+| [XF3](fixed/XF3-the-upgrade-doubles-a-keyed-retry-of-moved-logs.md) | `stratum upgrade` doubles a forwarder's keyed retry from a clock that is ahead | fixed; the fix of WG2 caused it |
+| [XF5](XF5-moved-logs-are-doubled-once-ids-are-lost.md) | Once ids are lost, a forwarder's logs from a clock that is ahead are doubled | fixed under a key, and open without one; the fix of WG2 caused it |
+| [XF7](fixed/XF7-the-upgrade-doubles-a-masking-tenants-moved-logs.md) | If a tenant masks, `stratum upgrade` doubles the Collector's retry from a clock that is ahead | fixed; the fix of WG2 caused it |
 | [WG3](fixed/WG3-a-large-log-is-doubled-if-its-retry-has-another-attribute.md) | A large log with a uid is doubled if its retry has one more attribute | fixed, from feature level 4 on |
 | [WG4](fixed/WG4-a-repeated-line-freezes-a-node.md) | The retry of one repeated line freezes a node | fixed |
 | [WG5](fixed/WG5-a-retry-under-a-mute-doubles-the-spared-logs.md) | A re-batched retry under a mute doubles the logs that it spared | fixed |

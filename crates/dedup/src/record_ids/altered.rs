@@ -7,7 +7,9 @@
 //! |---|---|
 //! | has a name, and is cut | Beside its own, that of a try that is stored whole |
 //! | has a name, and is moved | One that covers its stated time and expires with its row, and that of an unmoved try |
-//! | has none, and is stamped on arrival | Those of an unmoved try |
+//! | has none, and is stamped on arrival | Those of an unmoved try, unless its request has a key |
+//!
+//! A key gives a stamped log an identity already. That is kept, since its row can give it back, and release 0.4 gave the same.
 //!
 //! An id without a receipt is kept until its own time has expired. So a record gets none of an unmoved try if it is over
 //! [`AHEAD_MAX`] ahead. One without a name is then known by its place in its block, and by the times that this states.
@@ -76,7 +78,8 @@ impl IdentityBuilder {
         verdict: Result<(), Rejection>,
     ) {
         // One that keeps its observed time is stored alike in each try, and is found by its row.
-        if stored.time != 0 || stored.observed_time.is_some() {
+        let has_time = stored.time != 0 || stored.observed_time.is_some();
+        if has_time || self.identity.has_idempotency_key {
             return self.add_log(origin, stored, time, verdict);
         }
         let stated = Some(sent.time).filter(|it| *it != 0).or(sent.observed_time);
@@ -109,3 +112,6 @@ impl IdentityBuilder {
         });
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -12,11 +12,13 @@ use crate::{Id, IdKind, Ids, Item};
 #[derive(Clone, Debug)]
 pub(crate) struct FormerId {
     row: u32,
-    pub id: Id,
+    id: Id,
+    /// Release 0.1 sealed none.
+    may_be_sealed: bool,
 }
 
 impl FormerId {
-    pub fn kind(&self) -> IdKind {
+    fn kind(&self) -> IdKind {
         match self.id.is_timeless() {
             true => IdKind::Block,
             false => IdKind::Record,
@@ -34,6 +36,7 @@ impl IdentityBuilder {
             self.identity.former_ids.push(FormerId {
                 row: self.accepted_records,
                 id: id(IdKind::Record, time, first_bytes(uid), hash),
+                may_be_sealed: false,
             });
         }
     }
@@ -45,15 +48,23 @@ impl IdentityBuilder {
         ids.push(FormerId {
             row,
             id: Id::timeless(neighbourhood, hash),
+            may_be_sealed: true,
         });
     }
 }
 
 impl Identity {
+    /// Each form in which a `former` id may be stored.
+    pub(super) fn forms_of_former(&self, former: &FormerId) -> impl Iterator<Item = (IdKind, Id)> {
+        let is_sealed = former.may_be_sealed && self.unsealed.is_some();
+        let sealed = is_sealed.then(|| self.stored_id(former.id));
+        (sealed.into_iter().chain([former.id])).map(|id| (former.kind(), id))
+    }
+
     /// That of a row, if it is `stored`.
     pub(crate) fn former_id_among(&self, at: usize, stored: &Ids) -> Option<Item> {
         let place = (self.former_ids).binary_search_by_key(&at, |it| it.row as usize);
         let former = &self.former_ids[place.ok()?];
-        stored[former.kind()].get(former.id)
+        (self.forms_of_former(former)).find_map(|(kind, id)| stored[kind].get(id))
     }
 }

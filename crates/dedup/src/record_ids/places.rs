@@ -37,7 +37,10 @@ impl Identity {
     /// Those that are only asked about.
     pub(crate) fn unwritten_ids(&self) -> impl Iterator<Item = (IdKind, Id)> {
         let parts = self.parts.iter().filter(|it| !it.is_written());
-        let former = self.former_ids.iter().map(|it| (it.kind(), it.id));
+        let former = self
+            .former_ids
+            .iter()
+            .flat_map(|it| self.forms_of_former(it));
         let room = PARTS_MAX.saturating_sub(self.parts.len());
         parts.map(|it| (it.kind, it.id)).chain(former.take(room))
     }
