@@ -16,8 +16,9 @@ Only the last was built. The hash has 48 bits, since it is compared only within 
 
 A tombstone for each line was rejected, because a frame such as `at shop.Cart.pay` is the same in other logs of that second. One for the first line alone was rejected, because the secret may be in a frame that a later release no longer joins. So the mark has the first line's hash, the number of lines, and a rolling hash of them all. It finds the same lines in a request however they are grouped.
 
-**Older rows truly lack the evidence.** A tombstone of release 0.3 or 0.4 has a service, a time and two hashes of the parsed row, and no text. Given a new log at that service and time, "the same line, read otherwise" and "another line" both give other hashes. Only the old parser could tell them apart. So such a log is rejected, and its sender is told. Three things narrow that:
+**Older rows truly lack the evidence.** A tombstone of release 0.3 or 0.4 has a service, a time and two hashes of the parsed row, and no text. Given a new log at that service and time, "the same line, read otherwise" and "another line" both give other hashes. Only the old parser could tell them apart. So such a log is rejected, and its sender is told. Four things narrow that:
 
+- The time must be finer than a millisecond. At first any time was in doubt, which rejected whole seconds of other logs ([XF4](bugs/XF4-a-purge-rejects-other-logs-of-its-time.md)).
 - A tombstone that equals a row of the request is explained, and stops nothing else.
 - One of a row with a uid stops only logs that show one. Syslog is never in doubt, and a document with an `_id` only once ids are lost. The corpus showed that it must be then: one of release 0.3 with `dd.service` came back.
 - A store that was created at level 4 has no such rows, which its manifest says. Without that, a purged OTLP log would have put the other inputs in doubt for ever.
@@ -28,7 +29,7 @@ The first idea was to doubt a time across all services, since `dd.service` chang
 
 The obvious cure was to make each line a record, and join the rows afterwards as for files. It was not taken. Masking would have seen one line at a time, where it is promised the whole log, and a seal would have covered only the first line. So a log stays one record with several ids, and loses its stored lines in the rare case that only some are stored.
 
-Release 0.4 stored only the ids of last lines. Its joiner is not kept either. A request's id is now made of all its lines, as at level 2, so its absence beside stored names shows a try of 0.4. A stored name then stands for the earlier lines of its log, and for earlier logs back to the first with the stored row's time and level: records are rejected only by those, so that one was accepted. If a release both splits a log and changes its first line's level, a retry of 0.4's try doubles that line. It loses none.
+Release 0.4 stored only the ids of last lines. Its joiner is not kept either. A request's id is now made of all its lines, as at level 2, so its absence beside stored names shows a try of 0.4. A stored name then stands for the earlier lines of its log, and for earlier logs back to the first with the stored row's time and level: records are rejected only by those, so that one was accepted. We believed that this could lose no line, and double only one whose level had changed. Both were wrong once the joining changed too: see [XF2](bugs/XF2-a-retry-across-releases-loses-rejected-lines.md) and [XF1](bugs/XF1-a-retry-across-releases-doubles-lines.md).
 
 ## What a later parser may change
 

@@ -88,6 +88,10 @@ Those that begin with W were found on release 0.4 by independent testing, and KA
 | [N](N-a-third-try-doubles-a-log-once-the-first-receipt-is-lost.md) | A third try doubles a log once the receipt of the first is lost | open |
 | [N](fixed/N-a-log-is-left-out-for-a-row-of-its-own-batch.md) | Once ids are lost, a new log is left out for an equal row of its own batch | fixed |
 | [XA6](XA6-a-woken-leader-reports-sound-ids-as-lost.md) | A leader that wakes from a pause reports ids as lost | open |
+| [XF4](XF4-a-purge-rejects-other-logs-of-its-time.md) | In an upgraded store, a purge rejects other logs of its time | fixed for coarse times; a fix caused it |
+| [XF6](XF6-new-logs-are-taken-for-rows-once-ids-are-lost.md) | Once ids are lost, new logs are taken for rows with their time and first line | fixed in part; a fix caused it |
+| [XF2](XF2-a-retry-across-releases-loses-rejected-lines.md) | A retry across releases loses lines that a mute rejected | fixed from old nodes to new ones; a fix caused it |
+| [XF1](XF1-a-retry-across-releases-doubles-lines.md) | A retry across releases doubles lines that are now joined otherwise | fixed for precise times; a fix caused it |
 | [WG4](fixed/WG4-a-repeated-line-freezes-a-node.md) | The retry of one repeated line freezes a node | fixed |
 | [WL3](fixed/WL3-a-full-link-finishes-no-request.md) | After a surge, all bodies share the link and none ends in time | fixed |
 | [WL4](fixed/WL4-a-retry-reads-the-ids-of-its-second.md) | A retry reads every page of the ids of its second | fixed |

@@ -1,6 +1,6 @@
 # WD1: A purged log of release 0.3 returns if a later release parses it otherwise
 
-- **State:** fixed
+- **State:** fixed, but for older rows only at times finer than a millisecond ([XF4](../XF4-a-purge-rejects-other-logs-of-its-time.md))
 - **Test:** `accidents::readings`, end to end
 
 Found by independent testing. Release 0.3 stored logs over `_bulk`, Loki's route and `/api/v1/lines`, and one of each was purged. A re-batched retry to release 0.4 stored it again if it had a time without a zone, a trace id under a new name, `dd.service` or a stack trace.

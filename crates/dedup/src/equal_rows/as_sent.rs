@@ -6,13 +6,13 @@ use itertools::Itertools;
 use stratum_model::{Delivery, Nanos};
 
 use super::{Fingerprint, Fingerprinter, Sought};
-use crate::{SentLine, Unsealed, digest::Tag};
+use crate::{SentLine, SentMark, Unsealed, digest::Tag};
 
-/// What a row shows of the first line that was sent for it.
+/// What a row shows of the lines that were sent for it.
 #[derive(Clone, Copy, PartialEq)]
 pub enum FirstLine<'a> {
-    /// As in [`SentLines::hashes`](crate::SentLines::hashes).
-    Hash(u64),
+    /// It covers the further lines too, since different logs may begin alike.
+    Marked(SentMark),
     /// A row from before feature level 4 has only its body, which says too little unless it came in the same delivery.
     OfBody(&'a str),
 }
@@ -26,7 +26,7 @@ impl Fingerprinter {
         delivery: Option<Delivery>,
     ) -> Fingerprint {
         let words = match line {
-            FirstLine::Hash(hash) => [time as u128, 0, hash.into()],
+            FirstLine::Marked(mark) => [time as u128, 0, u128::from_le_bytes(mark.to_bytes())],
             FirstLine::OfBody(body) => {
                 let first = body.lines().next().unwrap_or_default();
                 [time as u128, 1, SentLine::digest_of([first.as_bytes()])]

@@ -4,10 +4,10 @@
 //! |---|---|
 //! | has a mark of what was sent | those very lines, however they are joined and parsed now |
 //! | has none, and equals a row of the request | that row (`stratum_dedup::EqualRows`) |
-//! | has none, and equals no row | every log there, and the lines that may have continued it |
+//! | has none, and equals no row | every log there if that time [`is_precise`], and the lines that may have continued it |
 //!
 //! The last is a doubt that nothing can resolve, since a tombstone has no text. It arises only in a store that was once
-//! below feature level 4, and the sender is told of each log.
+//! below feature level 4, and the sender is told of each log. At a coarser time the log is stored.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
@@ -16,6 +16,7 @@ use stratum_dedup::{
     Fingerprint, FirstLine, RecordName, SentLines, SentMark, SentMarks, Sought, StoredRowIds,
 };
 use stratum_format::{AttributeMap, Fixed, Row};
+use stratum_model::Nanos;
 
 use super::wanted::Key;
 
@@ -28,16 +29,23 @@ pub(super) struct Purged {
     pub mark: Option<SentMark>,
 }
 
-/// What a stored `row` shows of the first line that was sent for it, if a parser may have made it.
+/// Whether a `time` is finer than a millisecond. Different logs often share a coarser one.
+pub(super) fn is_precise(time: Nanos) -> bool {
+    time % 1_000_000 != 0
+}
+
+/// What a stored `row` shows of the lines that were sent for it, if a parser may have made it. A row that gives its ids
+/// back is never taken by its body, since those tell it from other logs.
 pub(super) fn first_line(row: Row<'_>) -> Option<FirstLine<'_>> {
-    let hash = RecordName(row.record_name().unwrap_or_default())
-        .sent_hashes()
-        .next();
+    let name = row.record_name().unwrap_or_default();
+    let mark = SentMarks::of(RecordName(name).sent_hashes()).of_all();
     let body = || {
         let may_be_parsed = row.seal().is_none() && row.integer(Fixed::ObservedTime).is_none();
-        may_be_parsed.then(|| row.text(Fixed::Body))?
+        // Under a key, the ids do not follow from the uid.
+        let is_named = !name.is_empty() || shows_uid(row) && row.delivery().is_none();
+        (may_be_parsed && !is_named).then(|| row.text(Fixed::Body))?
     };
-    hash.map(FirstLine::Hash)
+    mark.map(FirstLine::Marked)
         .or_else(|| body().map(FirstLine::OfBody))
 }
 
@@ -53,6 +61,7 @@ pub(crate) fn shows_uid(row: Row) -> bool {
 pub(super) struct Place {
     pub line: usize,
     pub key: Key,
+    pub time: Nanos,
     pub shows_uid: bool,
 }
 
@@ -86,6 +95,7 @@ pub(super) fn purged_rows(
     for Place {
         line,
         key,
+        time,
         shows_uid,
     } in places
     {
@@ -95,7 +105,7 @@ pub(super) fn purged_rows(
             let longest = runs.rev().find(|it| marks.contains(&(key, *it)));
             stopped[line].0 = stopped[line].0.max(longest.map_or(0, |it| it.lines));
         }
-        stopped[line].1 |= in_doubt.contains(&(key, shows_uid));
+        stopped[line].1 |= is_precise(time) && in_doubt.contains(&(key, shows_uid));
     }
     let (mut left, mut is_in_doubt) = (0u32, false);
     let lines = std::iter::zip(&sent.lines, stopped).filter(|(line, own)| {

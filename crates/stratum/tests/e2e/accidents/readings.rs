@@ -377,7 +377,7 @@ async fn a_retry_stores_just_the_lines_of_a_stack_trace_that_release_0_3_rejecte
     }
 }
 
-/// Only a tombstone of an older row is in doubt, and the sender is told.
+/// At a time that is finer than a millisecond, the tombstone of an older row is in doubt, and the sender is told.
 #[tokio::test]
 async fn another_log_at_a_purged_ones_time_is_rejected_only_if_that_was_stored_below_level_4() {
     let old = release_0_4().map(|it| (it, 1));
@@ -385,7 +385,7 @@ async fn another_log_at_a_purged_ones_time_is_rejected_only_if_that_was_stored_b
         let mut bed = Bed::stopped([node_with_grace("all", "1s")]);
         bed.cluster.nodes[0].binary = first;
         bed.cluster.start_stopped().await.unwrap();
-        let time = rfc3339((now() / SECOND - 60) * SECOND);
+        let time = rfc3339((now() / SECOND - 60) * SECOND + 1_234_567);
         let send = async |bed: &Bed, service: &str, texts: &[&str]| {
             let request = bed
                 .client(0)
@@ -420,5 +420,183 @@ async fn another_log_at_a_purged_ones_time_is_rejected_only_if_that_was_stored_b
             assert_eq!(send(&bed, service, &["quokka", "beside it"]).await, 1);
         }
         assert_eq!(bed.count("logs WHERE body LIKE '%beside it'").await, 2);
+    }
+}
+
+/// A node of release 0.4, if that is at hand.
+async fn bed_of_0_4() -> Option<Bed> {
+    let old = release_0_4()?;
+    let mut bed = Bed::stopped([node_with_grace("all", "1s")]);
+    bed.cluster.nodes[0].binary = old;
+    bed.cluster.start_stopped().await.unwrap();
+    Some(bed)
+}
+
+async fn replace_with_this_release(bed: &mut Bed) {
+    stop(bed).await;
+    bed.cluster.nodes[0].binary = BINARY.into();
+    bed.cluster.start_stopped().await.unwrap();
+}
+
+/// Returns the reply.
+async fn post(bed: &Bed, path: &str, key: Option<&str>, body: &str) -> Value {
+    let send = async || {
+        let mut request = bed.client(0).post(path).body(body.to_owned());
+        if let Some(key) = key {
+            request = request.header("idempotency-key", key);
+        }
+        call(request.header("content-type", "application/json")).await
+    };
+    let (status, reply) = eventually("it is answered", send, |it| it.0 != 503).await;
+    assert_eq!(status, 200, "{reply}");
+    reply
+}
+
+#[tokio::test]
+async fn an_older_tombstone_stops_no_other_log_of_its_second_or_millisecond() {
+    let Some(mut bed) = bed_of_0_4().await else {
+        return;
+    };
+    let second = (now() / SECOND - 60) * SECOND;
+    let times = [second, second + 7_000_000].map(rfc3339);
+    let text = |word: &str| {
+        times
+            .iter()
+            .map(|it| format!("{it} INFO {word}\n"))
+            .join("")
+    };
+    let path = "/api/v1/lines?service=shop";
+    post(&bed, path, None, &text("quokka")).await;
+    replace_with_this_release(&mut bed).await;
+    let mut corpus = Corpus {
+        senders: &[],
+        purged: Vec::new(),
+        next: 0,
+    };
+    corpus.purge(&bed, PURGED[0]).await;
+    assert_eq!(post(&bed, path, None, &text("other")).await["rejected"], 0);
+    assert_eq!(post(&bed, path, None, &text("quokka")).await["rejected"], 2);
+    assert_eq!(bed.count("logs WHERE service = 'shop'").await, 2);
+}
+
+#[tokio::test]
+async fn different_logs_with_one_time_and_first_line_are_stored_once_ids_are_lost() {
+    let second = (now() / SECOND - 60) * SECOND;
+    let (coarse, precise) = (rfc3339(second), rfc3339(second + 1_234_567));
+    let send = async |bed: &Bed, host: &str| {
+        let trace = |time: &str| format!("{time} ERROR failed\njava.io.IOException: {host}\n");
+        post(bed, "/api/v1/lines?service=lines", None, &trace(&precise)).await;
+        post(
+            bed,
+            "/api/v1/lines?service=keyed",
+            Some("nightly"),
+            &trace(&coarse),
+        )
+        .await;
+        for (time, id, key) in [
+            (&precise, Some(host), None),
+            (&coarse, None, Some("nightly")),
+        ] {
+            let action = json!({ "create": { "_index": "documents", "_id": id } });
+            let document = json!({ "@timestamp": time, "message": "failed", "order": host });
+            post(bed, "/_bulk", key, &format!("{action}\n{document}\n")).await;
+        }
+    };
+    for first in [BINARY.into()].into_iter().chain(release_0_4()) {
+        let mut bed = Bed::stopped([node_with_grace("all", "1s")]);
+        bed.cluster.nodes[0].binary = first;
+        bed.cluster.start_stopped().await.unwrap();
+        send(&bed, "a").await;
+        replace_with_this_release(&mut bed).await;
+        settle(&bed).await;
+        stop(&mut bed).await;
+        let mut copy = holding(&without(&copy_of(&bed, "").await, &IDS)).await;
+        assert!(recover(&copy).await.contains("lack ids"));
+        copy.cluster.start_stopped().await.unwrap();
+        send(&copy, "b").await;
+        let query = "SELECT service, count(*) FROM logs WHERE service IN ('documents', 'keyed', 'lines') GROUP BY 1 ORDER BY 1";
+        assert_eq!(
+            copy.rows(query).await,
+            json!([["documents", 4], ["keyed", 2], ["lines", 2]])
+        );
+    }
+}
+
+/// Release 0.4 joined a frame to the line before it, whoever wrote that and however long ago.
+#[tokio::test]
+async fn a_retry_stores_each_line_once_that_release_0_4_joined_otherwise() {
+    let Some(mut bed) = bed_of_0_4().await else {
+        return;
+    };
+    let start = (now() / SECOND - 3600) * SECOND + 17;
+    let time = |line: u64| rfc3339(start + line * 13_001);
+    let (cause, frame) = (
+        "java.io.IOException: reset",
+        "\tat shop.Cart.pay(Cart.java:7)",
+    );
+    let streams = [
+        ("stderr", "INFO first"),
+        ("stderr", cause),
+        ("stdout", "WARN other"),
+        ("stderr", frame),
+    ];
+    let pods = [
+        ("a", "ERROR first"),
+        ("b", "WARN other"),
+        ("a", cause),
+        ("a", frame),
+    ];
+    let of_stream = |(line, (stream, text))| format!("{} {stream} F {text}\n", time(line));
+    let of_pod = |(line, (pod, text))| {
+        let line = json!({ "log": format!("{text}\n"), "stream": "stderr", "time": time(line), "pod": pod });
+        format!("{line}\n")
+    };
+    let pause = format!(
+        "{} stderr F first\n{} stderr F {frame}\n",
+        time(0),
+        time(200_000)
+    );
+    let all = ["first", "reset", "other", "Cart.pay"];
+    let cases = [
+        (
+            "streams",
+            (0..).zip(streams).map(of_stream).join(""),
+            1,
+            &all[..],
+        ),
+        ("pods", (0..).zip(pods).map(of_pod).join(""), 0, &all),
+        ("pause", pause, 0, &["first", "Cart.pay"]),
+    ];
+    let set_rules = async |bed: &Bed, rules: Value| {
+        let policy = json!({ "retention": "30d", "rules": rules });
+        assert_eq!(
+            call(bed.client(0).put("/api/v1/retention").json(&policy))
+                .await
+                .0,
+            200
+        );
+    };
+    let send = async |bed: &Bed, service: &str, text: &str| {
+        let path = format!("/api/v1/lines?service={service}");
+        post(bed, &path, Some(service), text).await["rejected"].take()
+    };
+    set_rules(
+        &bed,
+        json!([{ "query": "service:streams level:info", "retention": "10min" }]),
+    )
+    .await;
+    for (service, text, rejected, _) in &cases {
+        assert_eq!(send(&bed, service, text).await, *rejected, "{service}");
+    }
+    set_rules(&bed, json!([])).await;
+    replace_with_this_release(&mut bed).await;
+    for (service, text, _, words) in cases.iter().chain(&cases) {
+        assert_eq!(send(&bed, service, text).await, 0, "{service}");
+        let query = format!("SELECT body FROM logs WHERE service = '{service}'");
+        let bodies = bed.rows(&query).await.to_string();
+        assert!(
+            words.iter().all(|it| bodies.matches(it).count() == 1),
+            "{bodies}"
+        );
     }
 }
