@@ -217,6 +217,7 @@ These eight, in order, explain why Stratum has its shape.
 | [thresholds.md](thresholds.md), [changed-tests-since-0.2.md](changed-tests-since-0.2.md), [testing-since-0.2.md](testing-since-0.2.md) | reaching the code for large data in small tests; a second reading of changed tests; what was run against the fixes |
 | [compared-as-sent.md](compared-as-sent.md) | purges and retries that hold whatever the parser does, without keeping old parsers |
 | [lasting-pairs.md](lasting-pairs.md), [backups-and-late-writes.md](backups-and-late-writes.md) | two redesigns that testing forced: an id window that changes no outcome; whole backups, and harmless late writes |
+| [testing-since-0.4.md](testing-since-0.4.md), [changed-tests-since-0.4.md](changed-tests-since-0.4.md) | the bugs of release 0.4, and those that their fixes caused; a second reading of the changed tests and promises |
 | [testing-since-0.3.md](testing-since-0.3.md) | each promise and what checks it; every run under faults since release 0.3, and every failure |
 | [testing-one-rule.md](testing-one-rule.md) | senders that know which events are new, against the one rule for retries and release 0.3; a second reading of its tests |
 | [memory-runs.md](memory-runs.md) | crowds, large queries and poisoned stores against the bounds on memory |

@@ -98,4 +98,4 @@ Most of the changed rows are the price of a fix, and many have a line in the cha
 | The bounds of `design_load`; the evaluator's excuse | Not mended yet |
 | Masking's narrowed rules for later lines | Mostly restored, with [XE5](bugs/fixed/XE5-a-cut-value-of-several-lines-is-stored.md) and its kin |
 
-Three later changes have had no second reader. Two assertions in `mask/src/tests.rs` demanded what XE5 showed to be a leak. The bound of the new test of XD2 was doubled, since its review runs twice. And [one seed](bugs/N-a-rebuild-with-a-doubt-doubles-a-twin.md) of the story of accidents is now expected to fail.
+Four later changes have had no second reader. A test of `accidents::readings` demanded the rejection that is XF4, and now uses a precise time. Two assertions in `mask/src/tests.rs` demanded what XE5 showed to be a leak. The bound of the new test of XD2 was doubled, since its review runs twice. And [one seed](bugs/N-a-rebuild-with-a-doubt-doubles-a-twin.md) of the story of accidents is now expected to fail.

@@ -1,6 +1,6 @@
 # What is still weakest
 
-This is the state of release 0.4, worst first. Each item links to its evidence. The next steps are our guesses, and none has been tried unless it says so.
+This is the state of release 0.4, worst first. Items 1, 2 and 9 have [had fixes since](testing-since-0.4.md), which are the newest code and have not run at full size. Each item links to its evidence. The next steps are our guesses, and none has been tried unless it says so.
 
 1. **Ingest at the full rate does not recover from a flood of retries.** A retry is acknowledged only once every row group that may hold its rows has been read, and a request with hundreds of services meets nearly every file of its hour. Those reads time out, start again on the next node, and fill the writers' links. [On real machines](half-an-hour.md) 457 retries never got an answer, and after a lost zone the rate fell to a tenth and stayed there. With one cause fixed, a second half hour kept the rate, but 385 such retries kept the writers busy to its end, and the queries' p99 rose to 31 s. Nothing was lost or doubled in the runs that could be counted.
    Let a few checks finish and refuse the others unread, or let a retry's receipt name its file ([KN132](bugs/fixed/KN132-wide-retries-are-never-acknowledged.md)).

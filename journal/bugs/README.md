@@ -27,9 +27,13 @@ Those that begin with W were found on release 0.4 by independent testing, and KA
 | [KA17](fixed/KA17-a-race-in-a-polls-last-listing.md) | A race in a poll's last listing doubles a generation | fixed |
 | [KA19](fixed/KA19-a-sound-file-is-reported-as-missing.md) | A sound file is reported as missing if its disk is mounted again within a read | fixed |
 | [N](N-a-new-mute-doubles-a-coarse-retry.md) | A mute or a rule that begins between two tries doubles the logs that it spares | open |
+| [N](N-a-rebuild-with-a-doubt-doubles-a-twin.md) | A rebuild with a doubt doubles the twin of an older log | open |
+| [N](N-a-third-try-doubles-a-log-once-the-first-receipt-is-lost.md) | A third try doubles a log once the receipt of the first is lost | open |
+| [N](N-an-inner-quote-ends-an-escaped-value.md) | A plain quote within escaped quotes ends a masked value | open |
 | [N](N-fields-of-lines-split-series.md) | The fields of a line split its series in LogQL | partly fixed |
-| [N](N-rare-seeds-fail-once-ids-are-lost.md) | Rare seeds of the simulation of lost ids fail | open |
+| [N](N-slow-reads-keep-a-retry-from-its-ack.md) | Reads of 2 s keep a retry from its ack on a new node | open |
 | [N](N-what-a-rule-for-silence-cannot-tell.md) | What a rule for silence cannot tell | open |
+| [N](fixed/N-a-log-is-left-out-for-a-row-of-its-own-batch.md) | Once ids are lost, a new log is left out for an equal row of its own batch | fixed |
 | [N](fixed/N-a-long-preview-skips-its-first-windows.md) | A long preview dates an alert from its first sample | fixed |
 | [N](fixed/N-a-wait-survives-an-edit.md) | A wait for `for` carries over to a condition that has not held | fixed |
 | [WA1](fixed/WA1-approx-median-has-several-answers.md) | `approx_median` gives one snapshot several answers | fixed |
@@ -85,16 +89,6 @@ Those that begin with W were found on release 0.4 by independent testing, and KA
 | [WE13](fixed/WE13-an-empty-label-finds-no-partner.md) | An empty label finds no partner in a ratio | fixed |
 | [WE14](fixed/WE14-logql-fails-where-loki-answers.md) | LogQL fails where Loki answers | fixed |
 | [WE15](WE15-a-long-query-by-get.md) | A query of half the stated size gets an empty 431 | a stated limit |
-| [N](N-a-third-try-doubles-a-log-once-the-first-receipt-is-lost.md) | A third try doubles a log once the receipt of the first is lost | open |
-| [N](fixed/N-a-log-is-left-out-for-a-row-of-its-own-batch.md) | Once ids are lost, a new log is left out for an equal row of its own batch | fixed |
-| [XA6](XA6-a-woken-leader-reports-sound-ids-as-lost.md) | A leader that wakes from a pause reports ids as lost | open |
-| [XF4](XF4-a-purge-rejects-other-logs-of-its-time.md) | In an upgraded store, a purge rejects other logs of its time | fixed for coarse times; a fix caused it |
-| [XF6](XF6-new-logs-are-taken-for-rows-once-ids-are-lost.md) | Once ids are lost, new logs are taken for rows with their time and first line | fixed in part; a fix caused it |
-| [XF2](XF2-a-retry-across-releases-loses-rejected-lines.md) | A retry across releases loses lines that a mute rejected | fixed from old nodes to new ones; a fix caused it |
-| [XF1](XF1-a-retry-across-releases-doubles-lines.md) | A retry across releases doubles lines that are now joined otherwise | fixed for precise times; a fix caused it |
-| [WG4](fixed/WG4-a-repeated-line-freezes-a-node.md) | The retry of one repeated line freezes a node | fixed |
-| [WL3](fixed/WL3-a-full-link-finishes-no-request.md) | After a surge, all bodies share the link and none ends in time | fixed |
-| [WL4](fixed/WL4-a-retry-reads-the-ids-of-its-second.md) | A retry reads every page of the ids of its second | fixed |
 | [WF1](fixed/WF1-a-trace-joins-another-services-log.md) | One service's stack trace is stored in another's log | fixed |
 | [WF2](fixed/WF2-a-followed-crash-has-no-level.md) | A followed crash has no level after a warning | fixed |
 | [WF3](fixed/WF3-a-crash-joins-an-info-line-with-the-word-error.md) | A crash joins an INFO line that has the word `error` | fixed |
@@ -112,9 +106,6 @@ Those that begin with W were found on release 0.4 by independent testing, and KA
 | [WF15](fixed/WF15-journalds-priority-is-lost.md) | journald's priority is lost once a shipper renames the message | fixed |
 | [WG1](fixed/WG1-documents-with-their-own-uid-are-doubled.md) | Logs with a `log.record.uid` of their own are doubled once ids are lost | fixed, for rows that are stored from now on |
 | [WG2](fixed/WG2-a-retry-from-a-clock-that-is-ahead-is-doubled.md) | A forwarder's retry from a clock that is ahead is doubled, and different events become one | fixed, from feature level 4 on |
-| [XF3](fixed/XF3-the-upgrade-doubles-a-keyed-retry-of-moved-logs.md) | `stratum upgrade` doubles a forwarder's keyed retry from a clock that is ahead | fixed; the fix of WG2 caused it |
-| [XF5](XF5-moved-logs-are-doubled-once-ids-are-lost.md) | Once ids are lost, a forwarder's logs from a clock that is ahead are doubled | fixed under a key, and open without one; the fix of WG2 caused it |
-| [XF7](fixed/XF7-the-upgrade-doubles-a-masking-tenants-moved-logs.md) | If a tenant masks, `stratum upgrade` doubles the Collector's retry from a clock that is ahead | fixed; the fix of WG2 caused it |
 | [WG3](fixed/WG3-a-large-log-is-doubled-if-its-retry-has-another-attribute.md) | A large log with a uid is doubled if its retry has one more attribute | fixed, from feature level 4 on |
 | [WG4](fixed/WG4-a-repeated-line-freezes-a-node.md) | The retry of one repeated line freezes a node | fixed |
 | [WG5](fixed/WG5-a-retry-under-a-mute-doubles-the-spared-logs.md) | A re-batched retry under a mute doubles the logs that it spared | fixed |
@@ -167,6 +158,7 @@ Those that begin with W were found on release 0.4 by independent testing, and KA
 | [XA2](fixed/XA2-one-persons-waiting-query-gets-colleagues-refused.md) | One person's waiting query gets colleagues refused | fixed |
 | [XA3](fixed/XA3-a-nested-under-finds-nothing.md) | An `under:` within another relation finds nothing among many spans | fixed |
 | [XA4](XA4-late-logs-leave-a-busy-store-without-timelines.md) | A few late logs leave a busy store without timelines | open |
+| [XA5](XA5-a-crowd-gives-a-flight-sort-a-final-400.md) | In a crowd, a Flight sort that fits gets a final 400 | open |
 | [XA6](XA6-a-woken-leader-reports-sound-ids-as-lost.md) | A leader that wakes from a pause reports ids as lost | open |
 | [XB1](fixed/XB1-pythons-syslog-tracebacks-are-cut.md) | Python's tracebacks over syslog are cut into lines | fixed |
 | [XB2](XB2-sdks-drop-the-end-of-a-burst.md) | SDKs drop the end of a burst when their program ends (with XB4) | open |
@@ -175,6 +167,7 @@ Those that begin with W were found on release 0.4 by independent testing, and KA
 | [XB6](fixed/XB6-a-stop-stores-half-a-syslog-line.md) | A node's stop stores half a syslog line as a whole one | fixed |
 | [XB7](fixed/XB7-pm-and-some-offsets-are-ignored.md) | `p.m.` and two spellings of an offset are ignored | fixed |
 | [XB8](fixed/XB8-the-collector-is-quadratic-in-a-batch.md) | The supplied Collector takes time in the square of a batch's logs | fixed |
+| [XB9](XB9-jaeger-misses-some-tags-that-it-shows.md) | Jaeger's search misses some tags that it shows | open |
 | [XB10](fixed/XB10-rsyslog-drops-lines-while-its-key-is-refused.md) | rsyslog drops its lines while its key is refused | fixed |
 | [XB11](XB11-a-deep-value-costs-the-collectors-batch.md) | One deep value in protobuf costs the Collector's whole batch | open |
 | [XB12](fixed/XB12-a-lines-text-chooses-a-documents-service.md) | The text of a container's line chooses a bulk document's service | fixed |
@@ -191,6 +184,47 @@ Those that begin with W were found on release 0.4 by independent testing, and KA
 | [XC9](fixed/XC9-after-a-wrong-clock-a-rule-drops-new-records.md) | After a wrong clock is corrected, a rule drops every new record | fixed |
 | [XC10](fixed/XC10-the-preview-counts-too-few.md) | The preview counts fewer records than a shorter retention hides | fixed |
 | [XC11](XC11-a-file-keeps-the-attribute-names-of-expired-rows.md) | A file keeps the attribute names of its expired rows | open |
+| [XD1](fixed/XD1-regrouping-pages-for-replaced-pods.md) | An edit of `by` pages for the replaced pods of healthy services | fixed |
+| [XD2](fixed/XD2-regrouping-blinds-a-rule.md) | After an edit of `by`, a rule evaluates nothing while it rereads a long silence | fixed |
+| [XD3](XD3-the-purge-command-stops-at-no-match.md) | `stratum purge` leaves a word that only a summary has | open |
+| [XD4](fixed/XD4-a-password-after-a-user-with-an-at-sign.md) | A password after a user's name with an `@` reaches senders | fixed |
+| [XD5](XD5-an-edit-cuts-a-late-alert-in-two.md) | An edit of the condition cuts a late alert in two | open |
+| [XD6](XD6-a-late-low-value-is-resolved-when-it-falls-to-nothing.md) | A late alert for a low value is resolved while its group has none | open |
+| [XE1](fixed/XE1-a-value-in-escaped-quotes-is-stored.md) | A value in escaped quotes is stored from its first space | fixed, and never released |
+| [XE2](fixed/XE2-a-quoted-password-that-begins-with-punctuation-is-stored.md) | A quoted password that begins with punctuation is stored whole | fixed, and never released |
+| [XE3](fixed/XE3-a-key-destroys-the-text-after-its-value.md) | A key destroys the text after its value | fixed, and never released |
+| [XE4](fixed/XE4-the-key-age-destroys-every-message.md) | The key `age` destroys every message | fixed, and never released |
+| [XE5](fixed/XE5-a-cut-value-of-several-lines-is-stored.md) | A cut value of several lines is stored in the clear | fixed, and never released |
+| [XE6](fixed/XE6-a-pattern-does-not-mask-its-whole-match.md) | A pattern does not mask its whole match in JSON | fixed, and never released |
+| [XE7](fixed/XE7-an-open-value-destroys-later-logs-and-frames.md) | An open value destroys later logs and frames | fixed, and never released |
+| [XE8](fixed/XE8-a-senders-field-keeps-a-long-secret.md) | A sender's field keeps a long secret that its body loses | fixed, and never released |
+| [XE9](fixed/XE9-a-card-after-an-empty-datadog-id-is-stored.md) | A card after an empty id of Datadog is stored in the clear | fixed, and never released |
+| [XE10](XE10-a-pattern-runs-past-its-string-in-a-list.md) | Many generic types mask the rest of a log, and a pattern runs past its string in a list | the first is fixed, and the second is open |
+| [XE11](XE11-left-syslog-gets-a-second-pseudonym.md) | Left syslog gets a second pseudonym | open |
+| [XF1](XF1-a-retry-across-releases-doubles-lines.md) | A retry across releases doubles lines that are now joined otherwise | fixed for precise times; a fix caused it |
+| [XF2](XF2-a-retry-across-releases-loses-rejected-lines.md) | A retry across releases loses lines that a mute rejected | fixed from old nodes to new ones; a fix caused it |
+| [XF3](fixed/XF3-the-upgrade-doubles-a-keyed-retry-of-moved-logs.md) | `stratum upgrade` doubles a forwarder's keyed retry from a clock that is ahead | fixed; the fix of WG2 caused it |
+| [XF4](XF4-a-purge-rejects-other-logs-of-its-time.md) | In an upgraded store, a purge rejects other logs of its time | fixed for coarse times; a fix caused it |
+| [XF5](XF5-moved-logs-are-doubled-once-ids-are-lost.md) | Once ids are lost, a forwarder's logs from a clock that is ahead are doubled | fixed under a key, and open without one; the fix of WG2 caused it |
+| [XF6](XF6-new-logs-are-taken-for-rows-once-ids-are-lost.md) | Once ids are lost, new logs are taken for rows with their time and first line | fixed in part; a fix caused it |
+| [XF7](fixed/XF7-the-upgrade-doubles-a-masking-tenants-moved-logs.md) | If a tenant masks, `stratum upgrade` doubles the Collector's retry from a clock that is ahead | fixed; the fix of WG2 caused it |
+| [XF8](XF8-a-mixed-cluster-acknowledges-against-known-damage.md) | During an upgrade, a wide retry is acknowledged against known damage | open |
+| [XF9](XF9-each-frame-takes-an-id.md) | Each line of a stack trace takes an id, and 17 bytes | open |
+| [XF10](XF10-a-mute-doubles-a-retry-among-logs-with-uids.md) | A mute still doubles a re-batched retry if some of its logs have uids | open |
+| [XF11](XF11-a-purged-log-keeps-out-a-longer-one.md) | A purged log keeps out a longer one that begins like it | open |
+| [XF12](XF12-a-large-map-is-doubled-if-one-try-is-cut.md) | A large log whose body is a map is doubled if only one try is cut | open |
+| [XF13](XF13-a-hang-up-among-slow-senders-refuses-fast-ones.md) | One hang-up among slow senders has fast ones refused | open |
+| [XG1](fixed/XG1-journalds-priority-hides-errors.md) | journald's default priority hides a service's errors | fixed |
+| [XG2](fixed/XG2-a-log-loses-its-own-span.md) | A log loses its own span if another tracer's id comes first | fixed |
+| [XG3](XG3-some-crashes-count-as-the-rest-of-a-stack.md) | Some crashes count as the rest of an earlier stack | open |
+| [XG3](fixed/XG3-a-crash-after-an-earlier-stack-has-no-level.md) | A crash whose first line is indented has no level after an earlier stack | fixed, but for [some other crashes](XG3-some-crashes-count-as-the-rest-of-a-stack.md) |
+| [XG4](XG4-a-later-line-or-an-id-cuts-a-trace.md) | Another container's later line, or an id on each line, cuts a stack trace | open |
+| [XG4](fixed/XG4-a-shippers-second-time-cuts-traces.md) | A shipper's second time cuts every stack trace | fixed, but for [later lines and ids](XG4-a-later-line-or-an-id-cuts-a-trace.md) |
+| [XG5](fixed/XG5-a-follower-joins-parts-of-different-lines.md) | A follower joins parts of different lines | fixed |
+| [XG6](fixed/XG6-a-quick-query-gives-a-person-the-last-slot.md) | A colleague's quick query gives one person the last slot | fixed |
+| [XG7](XG7-a-long-element-loses-its-service.md) | A JSON array's element of over 256 KiB loses its service | open |
+| [XG7](fixed/XG7-a-last-json-line-loses-its-fields.md) | A JSON line of over 128 KiB loses its fields if no line break follows | fixed |
+| [XG8](fixed/XG8-a-cut-at-the-margin-divides-a-trace.md) | A buffer that ends within `Caused by:` cuts the root cause off | fixed |
 
 ## Since 27bda85b
 
